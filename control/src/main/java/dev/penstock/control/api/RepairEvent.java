@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  * A repair that has changed what a junction or a sink got of some records. No retained log stores
  * that, nor the positions of a split.
  *
- * @param nodeId the junction of a backlog, or the emitter of a replay through state
+ * @param nodeId the node of a backlog, or the emitter of a replay through state
  * @param fromRevision with {@code fromNanos} and {@code beforeRevision}, bounds of those records
- * @param isExact whether a replay was exact up to this event
+ * @param isExact whether a replay was exact up to this event; for an emitter's backlog, whether the
+ *     repair includes all records within the bounds, and none of them had been delivered
  * @param installsState whether a replay replaces the live state
  * @param discardedRanges the records that a discard has dropped; null if they are unknown
  * @param warmUpLogic that of a replay which has installed its state
@@ -43,7 +44,15 @@ public record RepairEvent(
     REPLAY_STARTED,
     /** The replay has installed its state, or delivered everything. */
     REPLAY_APPLIED,
-    SPLIT
+    SPLIT,
+    /** A discard at an emitter. */
+    OUTPUTS_DISCARDED,
+    /** A reprocess at an emitter. */
+    OUTPUTS_REPROCESSED
+  }
+
+  public boolean containsRevision(long revision) {
+    return fromRevision <= revision && revision < beforeRevision;
   }
 
   public static RepairEvent fromSplit(Report.WindowsSplit split) {

@@ -74,8 +74,9 @@ final class BacklogEditor {
     };
   }
 
-  /** Stores the discard or reprocess of a junction's backlog, which later replays must know. */
+  /** Stores the discard or reprocess of a backlog, which later replays must know. */
   void recordEvent(AdminCommand.EmitterCommand command, long epochNanos) {
+    new EmitterEvents(state, command, epochNanos).recordEvents();
     long beforeRevision =
         switch (command) {
           case AdminCommand.DiscardBacklog discard ->

@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.LongColumn;
 import dev.penstock.core.data.Records;
@@ -7,8 +8,10 @@ import dev.penstock.core.format.Formats;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import java.util.HashMap;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * InfluxDB keeps the last write of a point, so a replay with an end would undo the corrections that
@@ -16,12 +19,25 @@ import java.util.Map;
  * that its key has in the range. Confined to one thread.
  */
 final class LaterCorrections {
+  private final ReplayContext context;
+  private final List<RepairEvent> discards;
   private final int timeIndex;
   private final Map<Long, LongSummaryStatistics> timesByKeyHash = new HashMap<>();
 
   /** The replay must satisfy {@link #isNeeded}. */
   LaterCorrections(ReplayContext context) {
+    this.context = context;
     timeIndex = findTimeField(context);
+    List<String> nodeIds = context.listNodes().stream().map(FlowNode::nodeId).toList();
+    discards =
+        new PathHistory(context, null, period -> period.startsBefore(context.request))
+            .getRepairs().stream()
+                .filter(repair -> nodeIds.contains(repair.nodeId()))
+                .map(PathHistory.Repair::event)
+                .filter(event ->
+                    event.kind() == RepairEvent.Kind.DISCARD
+                        || event.kind() == RepairEvent.Kind.OUTPUTS_DISCARDED)
+                .toList();
   }
 
   /** Each window leaves once, so no later record replaces its point. */
@@ -57,8 +73,32 @@ final class LaterCorrections {
     }
   }
 
-  /** Returns whether an output from after the range can have the point of one in it. */
-  boolean isCorrection(Records outputs, int row) {
+  /**
+   * Returns whether to deliver an output from after the range. No log stores whether the sink has
+   * one that a discard or the former steps can have dropped, so that makes the replay inexact
+   * instead.
+   *
+   * @param surplus null, or is comparing the output's record
+   */
+  boolean selectCorrection(Records outputs, int row, @Nullable SurplusOutputs surplus) {
+    if (!hasReplayedTime(outputs, row)) {
+      return false;
+    }
+    boolean isDropped =
+        (surplus != null && surplus.lacksFormerOutput(outputs, row))
+            || discards.stream()
+                .anyMatch(discard ->
+                    discard.containsRevision(outputs.getRevision(row))
+                        && outputs.getIngestTimeNanos(row) <= discard.epochNanos());
+    if (isDropped) {
+      context.gaps.add(
+          "The replay is not exact: records of revision %d can correct its points, but it has not delivered them, because a backlog discard or the steps of that revision can have dropped them. To deliver them, replay from that revision"
+              .formatted(outputs.getRevision(row)));
+    }
+    return !isDropped;
+  }
+
+  private boolean hasReplayedTime(Records outputs, int row) {
     LongColumn times = (LongColumn) outputs.batch().columns().get(timeIndex);
     LongSummaryStatistics replayed = timesByKeyHash.get(Keys.hashKey(outputs.keys(), row));
     return replayed != null

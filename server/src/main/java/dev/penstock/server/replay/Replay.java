@@ -210,6 +210,10 @@ public final class Replay {
             LaterCorrections.spansPartitions(context) ? 0 : records.origin().partitionId(),
             this::readReplayedTimes);
     FlowNode emitter = flow.nodes().getLast();
+    if (surplus != null) {
+      // Without state, it evaluates only records that have the schema of their revision.
+      surplus.startRecords(flow, records, records);
+    }
     evaluateOutputs(
         flow,
         evaluator,
@@ -217,7 +221,7 @@ public final class Replay {
         outputs -> {
           int[] rows =
               IntStream.range(0, outputs.getRowCount())
-                  .filter(row -> corrections.isCorrection(outputs, row))
+                  .filter(row -> corrections.selectCorrection(outputs, row, surplus))
                   .toArray();
           if (rows.length > 0) {
             Junction.Output output =
@@ -226,6 +230,9 @@ public final class Replay {
             pacer.addRecords(rows.length);
           }
         });
+    if (surplus != null) {
+      surplus.finishRecords(false);
+    }
   }
 
   /** Evaluates the range of a partition again, or of all if {@code partitionId} is 0. */

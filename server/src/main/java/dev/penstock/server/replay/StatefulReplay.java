@@ -559,12 +559,12 @@ final class StatefulReplay implements AutoCloseable {
       }
       verifyRecords(ingestor.nodeKey(), projected);
       sharedKeys.addRecords(ingestorId, projected);
-      if (surplus != null && isRequested) {
+      if (surplus != null && (isRequested || (hasStarted && laterCorrections != null))) {
         surplus.startRecords(input.partition.flow(), records, projected);
       }
       warmUp.evaluateRecords(input.partition.flow(), former, entry, projected, hasStarted, surplus);
       if (surplus != null) {
-        surplus.finishRecords(stepCount > skippedStepCount);
+        surplus.finishRecords(isRequested && stepCount > skippedStepCount);
       }
     }
   }
@@ -644,7 +644,7 @@ final class StatefulReplay implements AutoCloseable {
   private boolean isLaterCorrection(Records records, int row) {
     return laterCorrections != null
         && records.getRevision(row) >= request.beforeRevision()
-        && laterCorrections.isCorrection(records, row);
+        && laterCorrections.selectCorrection(records, row, surplus);
   }
 
   /** A window that began before the range and was still open in it can have requested records. */

@@ -1,8 +1,10 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Records;
@@ -11,6 +13,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,15 @@ final class SurplusOutputs implements AutoCloseable {
   /** For each of {@link #inputs}, its former outputs minus its current ones. */
   private int[] balances = new int[0];
 
+  /** The rows of {@link #inputs} that have a former output. */
+  private final BitSet formerRows = new BitSet();
+
+  /** The repairs of the emitter's backlog whose records had not been delivered, newest first. */
+  private final List<PathHistory.Repair> backlogRepairs;
+
+  /** Whether the former outputs of {@link #inputs} were discarded. */
+  private boolean isDiscarded;
+
   /** The former outputs without a current one, each as its record's row and its key values. */
   private final Multiset<List<@Nullable Object>> unmatchedKeys = LinkedHashMultiset.create();
 
@@ -62,6 +74,14 @@ final class SurplusOutputs implements AutoCloseable {
     FlowNode emitter = context.getEmitter();
     emitterKey = emitter.nodeKey();
     hasState = !context.listStatefulNodes().isEmpty();
+    // A reprocess evaluates no stateful junction again, so it mixes two versions of such a path.
+    backlogRepairs =
+        history.getRepairs().stream()
+            .filter(repair -> repair.nodeId().equals(emitter.nodeId()) && repair.event().isExact())
+            .filter(repair ->
+                repair.event().kind() == RepairEvent.Kind.OUTPUTS_DISCARDED
+                    || (repair.event().kind() == RepairEvent.Kind.OUTPUTS_REPROCESSED && !hasState))
+            .toList();
     int timeIndex = LaterCorrections.findTimeField(context);
     keyNames =
         timeIndex < 0
@@ -109,13 +129,18 @@ final class SurplusOutputs implements AutoCloseable {
   }
 
   /**
-   * Evaluates records of the range under their own revision. Then pass their current outputs to
-   * {@link #subtractOutputs}, and call {@link #finishRecords}.
+   * Evaluates records in or after the range under their own revision, or that of their reprocess.
+   * Then pass their current outputs to {@link #subtractOutputs}, and call {@link #finishRecords}.
    *
    * @param projected {@code records} in the ingestor's current schema
    */
   void startRecords(FlowGraph flow, Records records, Records projected) {
-    FlowGraph version = findVersion(flow, records.origin().revision());
+    long revision = records.origin().revision();
+    PathHistory.Repair repair =
+        Iterables.find(backlogRepairs, other -> other.event().containsRevision(revision), null);
+    isDiscarded = repair != null && repair.event().kind() == RepairEvent.Kind.OUTPUTS_DISCARDED;
+    FlowGraph version =
+        findVersion(flow, repair == null || isDiscarded ? revision : repair.revision());
     if (version != null && version.nodes().isEmpty()) {
       return;
     }
@@ -137,10 +162,19 @@ final class SurplusOutputs implements AutoCloseable {
     countOutputs(outputs, -1);
   }
 
-  /** {@code isCounted} is false if a predecessor of this runner has counted the records. */
+  /** Returns whether the record of a current output had none under its own revision. */
+  boolean lacksFormerOutput(Records outputs, int row) {
+    return inputs != null
+        && !formerRows.get((int) (outputs.getRecordNumber(row) - inputs.getRecordNumber(0)));
+  }
+
+  /**
+   * {@code isCounted} is false after the range, and for what a predecessor of this runner has
+   * counted.
+   */
   void finishRecords(boolean isCounted) {
     Records records = inputs;
-    if (records != null && isCounted) {
+    if (records != null && isCounted && !isDiscarded) {
       int[] keyCounts = new int[balances.length];
       unmatchedKeys.forEach(key -> keyCounts[(Integer) Objects.requireNonNull(key.getFirst())]++);
       for (int row = 0; row < balances.length; row++) {
@@ -152,6 +186,7 @@ final class SurplusOutputs implements AutoCloseable {
     }
     inputs = null;
     unmatchedKeys.clear();
+    formerRows.clear();
   }
 
   long getMemoryBytes() {
@@ -176,6 +211,9 @@ final class SurplusOutputs implements AutoCloseable {
     for (int row = 0; row < batch.rowCount(); row++) {
       int inputRow = (int) (output.records().getRecordNumber(row) - firstNumber);
       balances[inputRow] += sign;
+      if (sign > 0) {
+        formerRows.set(inputRow);
+      }
       if (!hasKey) {
         continue;
       }

@@ -24,16 +24,7 @@ class ReplayOutputsTest extends ReplayFixture {
   @CsvSource({"points, false", "countedPoints, true"})
   void keepsTheLaterCorrectionOfAnInfluxPoint(String name, boolean hasState) throws IOException {
     Pipeline pipeline = createPipeline(name);
-    String graph =
-        """
-        pipelines:
-          %s:
-            nodes:
-              source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
-              step: {kind: junction, inputs: [source], steps: [%s{set: {time: timestamp(1), wh: value * %%d}}]}
-              out: {kind: emitter, inputs: [step], format: influx, tags: [], sink: {type: http, url: "%s"}}
-        """
-            .formatted(name, hasState ? COUNT : "", sink.getUrl(name));
+    String graph = formatInfluxGraph(name, hasState ? COUNT : "");
     String badRevision = pipeline.applyText(graph.formatted(0));
     pipeline.sendValues(7, 7);
     pipeline.sendValues(9, 9);
@@ -48,6 +39,81 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(readPoints(name)).isEqualTo(Map.of("k0", 1400L, "k1", 150L, "k2", 900L));
     assertThat(replay.path("records").asInt()).isEqualTo(2);
     assertThat(replay.path("exact").asBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "discardedPoint, '', true",
+    "countedDiscardedPoint, '" + COUNT + "', true",
+    "filteredPoint, '', false",
+    "countedFilteredPoint, '" + COUNT + "', false"
+  })
+  void deliversNoLaterInfluxPointThatWasDropped(String name, String steps, boolean isDiscarded)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph = formatInfluxGraph(name, steps);
+    String badRevision = pipeline.applyText(graph.formatted(0));
+    pipeline.sendValues(7, 7);
+    String revertRevision = pipeline.applyText(graph.formatted(10));
+    waitUntil(() -> assertThat(readPoints(name)).isEqualTo(Map.of("k0", 0L)));
+    if (isDiscarded) {
+      pipeline.runJson("pause", name + ".out", "--yes");
+      pipeline.sendValues(14, 14);
+      pipeline.runJson("backlog", "discard", name + ".out", "--all", "--yes");
+      pipeline.runJson("resume", name + ".out", "--yes");
+    } else {
+      pipeline.applyText(formatInfluxGraph(name, steps + "{filter: value < 14}, ").formatted(10));
+      pipeline.sendValues(14, 14);
+      pipeline.applyText(graph.formatted(10));
+    }
+
+    JsonNode replay = replayFrom(pipeline, name, badRevision, "--before-revision", revertRevision);
+
+    assertThat(readPoints(name)).isEqualTo(Map.of("k0", 70L));
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+  }
+
+  /** Only if {@code isPausedEarly} has the sink no output of the bad revision. */
+  @ParameterizedTest
+  @CsvSource({
+    "discardedSurplus, discard, --all, true",
+    "reprocessedSurplus, reprocess, --allow-reorder, true",
+    "deliveredSurplus, discard, --all, false"
+  })
+  void countsNoSurplusThatARepairHasWithheld(
+      String name, String action, String option, boolean isPausedEarly) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    pipeline.applyGraph("{filter: value < 3}", name);
+    if (isPausedEarly) {
+      pipeline.runJson("pause", name + ".out", "--yes");
+    }
+    String badRevision = pipeline.applyGraph("{filter: value > 1}", name);
+    pipeline.sendValues(1, 3);
+    if (!isPausedEarly) {
+      waitUntil(() -> assertThat(sink.getValues(name, "value")).contains(3L));
+      pipeline.runJson("pause", name + ".out", "--yes");
+    }
+    pipeline.applyGraph("{filter: value < 3}", name);
+    pipeline.runJson("backlog", action, name + ".out", option, "--yes");
+    pipeline.runJson("resume", name + ".out", "--yes");
+
+    JsonNode replay = replayFrom(pipeline, name, badRevision);
+
+    assertThat(sink.getValues(name, "value").contains(3L)).isEqualTo(!isPausedEarly);
+    assertThat(replay.path("exact").asBoolean()).isEqualTo(isPausedEarly);
+  }
+
+  /** Returns a graph with a placeholder for the factor of {@code wh}. */
+  private String formatInfluxGraph(String name, String steps) {
+    return """
+    pipelines:
+      %s:
+        nodes:
+          source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+          step: {kind: junction, inputs: [source], steps: [%s{set: {time: timestamp(1), wh: value * %%d}}]}
+          out: {kind: emitter, inputs: [step], format: influx, tags: [], sink: {type: http, url: "%s"}}
+    """
+        .formatted(name, steps, sink.getUrl(name));
   }
 
   /** Returns the last value of {@code wh} for each key. */
