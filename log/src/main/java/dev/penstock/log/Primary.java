@@ -423,8 +423,7 @@ final class Primary {
         LOGGER.error(
             "Not serving logId={}: its only replica has lost committed entries after offset={}."
                 + " Restore the data directory, or stop the server and accept the loss with:"
-                + " penstock admin declare-lost. On the only control server, delete the files"
-                + " log/*sync-marks instead",
+                + " penstock admin declare-lost. The only control server stays running for that",
             log.getLogId(),
             log.getEndOffset() - 1);
         return;

@@ -33,9 +33,6 @@ final class AssignmentRules {
   /** In nanoseconds per second, the difference in cost that decides between two successors. */
   private static final long COST_RESOLUTION = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** Marks a founder that no process is trusted as. */
-  private static final long NO_INCARNATION = 0;
-
   private final ControlState state;
   private final ServerHealth health;
   private final LogStatuses statuses;
@@ -184,7 +181,7 @@ final class AssignmentRules {
       replicas = placer.chooseReplicas(draft, primary);
     }
     Map<String, Long> founders = new TreeMap<>();
-    replicas.forEach(server -> founders.put(server, NO_INCARNATION));
+    replicas.forEach(server -> founders.put(server, Assignment.NO_INCARNATION));
     draft.put(log.withReplicas(replicas, List.of(), replicas.getFirst()).withFounders(founders));
     return true;
   }
@@ -197,7 +194,7 @@ final class AssignmentRules {
     Map<String, Long> founders = new TreeMap<>(log.members().founders());
     for (String server : log.members().replicas()) {
       if (state.getServer(server).lost()) {
-        founders.putIfAbsent(server, NO_INCARNATION);
+        founders.putIfAbsent(server, Assignment.NO_INCARNATION);
       } else if (statuses.holdsCommittedEntry(log, server)) {
         founders.remove(server);
       }

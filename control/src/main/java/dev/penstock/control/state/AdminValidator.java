@@ -4,6 +4,7 @@ import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.ControlException;
 import dev.penstock.control.api.TrustPolicy;
 import dev.penstock.control.protocol.Result;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The preconditions of operator commands, checked before the proposal and again when applying. */
@@ -17,7 +18,8 @@ public final class AdminValidator {
   public static Result.@Nullable Failure findFailure(ControlState state, AdminCommand command) {
     return switch (command) {
       case AdminCommand.DrainServer drain -> checkDataServer(state, drain.server());
-      case AdminCommand.DeclareServerLost lost -> checkDown(state, lost.server());
+      case AdminCommand.DeclareServerLost lost ->
+          isOnlyControlServer(state, lost.server()) ? null : checkDown(state, lost.server());
       case AdminCommand.DecommissionServer removal -> checkRemoval(state, removal.server());
       case AdminCommand.MovePrimary move -> checkMove(state, move);
       case AdminCommand.Rebalance _, AdminCommand.RecordAction _, AdminCommand.RecordRefusal _ ->
@@ -44,6 +46,17 @@ public final class AdminValidator {
     return server == null || !server.info().data()
         ? createNotFound("Unknown data server: name=" + name)
         : null;
+  }
+
+  /** No command could be committed while that server is stopped. */
+  private static boolean isOnlyControlServer(ControlState state, String name) {
+    return state.getServers().stream()
+            .map(ServerRecord::info)
+            .filter(info -> info.control())
+            .map(info -> info.name())
+            .toList()
+            .equals(List.of(name))
+        && state.getServer(name).info().data();
   }
 
   private static Result.@Nullable Failure checkDown(ControlState state, String name) {

@@ -24,6 +24,8 @@ public record Assignment(
     Members members,
     @Nullable String preferred,
     long anchorId) {
+  /** Marks a founder that no process is trusted as. */
+  public static final long NO_INCARNATION = 0;
 
   /** A log's membership, as {@link LogAssignment} describes it. */
   public record Members(

@@ -183,8 +183,13 @@ public final class CommandApplier {
       }
       case AdminCommand.DeclareServerLost(String name, List<Long> stoppedLogIds) -> {
         ServerRecord old = state.getServer(name);
-        putServer(new ServerRecord(old.info(), old.incarnation(), false, old.draining(), true));
-        new LossEditor(state, delta, assignments).recordLosses(stoppedLogIds);
+        LossEditor losses = new LossEditor(state, delta, assignments);
+        if (old.up()) {
+          losses.acceptDamagedReplicas(name, stoppedLogIds);
+        } else {
+          putServer(new ServerRecord(old.info(), old.incarnation(), false, old.draining(), true));
+          losses.recordLosses(stoppedLogIds);
+        }
         yield "declare server " + name + " lost";
       }
       case AdminCommand.DecommissionServer(String name) -> {

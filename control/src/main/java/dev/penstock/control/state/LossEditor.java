@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +43,20 @@ final class LossEditor {
       }
     }
     nodeKeys.forEach(this::recordLoss);
+  }
+
+  /** Lets those of the logs whose only replica is on the running {@code server} continue there. */
+  void acceptDamagedReplicas(String server, List<Long> logIds) {
+    List<Assignment> logs =
+        logIds.stream()
+            .map(state.assignments::find)
+            .filter(Objects::nonNull)
+            .filter(log -> log.members().replicas().equals(List.of(server)))
+            .toList();
+    logs.forEach(log ->
+        assignments.updateAssignment(
+            log.withFounders(Map.of(server, Assignment.NO_INCARNATION)).withPrimary(server)));
+    recordLosses(logs.stream().map(Assignment::id).toList());
   }
 
   private Set<Long> findStreamsDownstream(Set<Long> logKeys) {

@@ -40,7 +40,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -49,7 +48,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -80,7 +78,7 @@ final class RotationTest {
   @BeforeAll
   void startCluster(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     setup = new ClusterSetup(directory);
-    setup.createCluster(createConfigs(directory));
+    setup.createCluster(CombinedServers.createConfigs(directory, SERVERS));
     Files.writeString(directory.resolve("bootstrap-pending"), "");
     LocalCluster.start(directory, 0, 0);
     sink = new RecordingSink();
@@ -446,32 +444,6 @@ final class RotationTest {
 
   private Path getServerDirectory(String server) {
     return setup.getConfigFile(server).getParent();
-  }
-
-  private static List<ServerConfig> createConfigs(Path directory) {
-    List<Integer> ports = LoopbackPorts.reservePorts(3 * SERVERS.size());
-    Map<String, String> controlServers = new TreeMap<>();
-    SERVERS.forEach(
-        name -> controlServers.put(name, HOST + ":" + ports.get(3 * SERVERS.indexOf(name))));
-    return IntStream.range(0, SERVERS.size())
-        .mapToObj(i ->
-            new ServerConfig(
-                SERVERS.get(i),
-                List.of(ServerConfig.CONTROL_ROLE, ServerConfig.DATA_ROLE),
-                null,
-                HOST,
-                null,
-                new ServerConfig.Ports(
-                    ports.get(3 * i), ports.get(3 * i + 1), ports.get(3 * i + 2)),
-                controlServers,
-                directory.resolve("data").resolve(SERVERS.get(i)).toString(),
-                true,
-                null,
-                null,
-                null,
-                SERVERS.size(),
-                null))
-        .toList();
   }
 
   /** A further server on both meshes. Consensus runs on that of the control plane. */
