@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.Maps;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.server.response.BlockingRuntime;
 import dev.penstock.server.response.Futures;
@@ -39,18 +40,24 @@ final class BarrierReports {
     return reports;
   }
 
-  /** Returns the report of each log of the junction, or nothing if one is missing. */
-  static List<KeptWindows> readKeptWindows(ReplayContext context, StateHistory.Boundary boundary) {
-    return selectKeptWindows(
-        awaitReports(context, boundary, reports -> !selectKeptWindows(reports).isEmpty()));
+  /**
+   * Returns the report of each log that the part with {@code ranges} rebuilds, or nothing if one of
+   * the junction's is missing.
+   */
+  static List<KeptWindows> readKeptWindows(
+      ReplayContext context, List<ReplayCursor.Range> ranges, StateHistory.Boundary boundary) {
+    Map<Long, KeptWindows> keptByLogId =
+        selectKeptWindows(
+            awaitReports(context, boundary, reports -> !selectKeptWindows(reports).isEmpty()));
+    return List.copyOf(
+        Maps.filterKeys(keptByLogId, logId -> ReplayPlanner.rebuildsLog(context, ranges, logId))
+            .values());
   }
 
-  private static List<KeptWindows> selectKeptWindows(List<Report.WindowsSplit> reports) {
+  private static Map<Long, KeptWindows> selectKeptWindows(List<Report.WindowsSplit> reports) {
     Map<Long, KeptWindows> keptByLogId = new HashMap<>();
     reports.forEach(report -> keptByLogId.compute(report.logId(), (_, _) -> report.kept()));
-    return keptByLogId.values().stream()
-        .filter(kept -> kept.logCount() == keptByLogId.size())
-        .toList();
+    return Maps.filterValues(keptByLogId, kept -> kept.logCount() == keptByLogId.size());
   }
 
   private static List<Report.WindowsSplit> readReports(

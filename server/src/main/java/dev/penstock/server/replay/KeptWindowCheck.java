@@ -27,6 +27,7 @@ final class KeptWindowCheck {
   private final ScratchJunctions scratch;
   private final IdleRowEmitter idleRows;
   private final StateHistory history;
+  private final List<ReplayCursor.Range> ranges;
   private final Set<Long> waitingKeys;
   private final Set<Long> readPartitionIds = new HashSet<>();
   private final IdentityHashMap<Boundary, List<KeptWindows>> reportsByBoundary =
@@ -40,7 +41,9 @@ final class KeptWindowCheck {
       ReplayContext context,
       ScratchJunctions scratch,
       IdleRowEmitter idleRows,
-      StateHistory history) {
+      StateHistory history,
+      List<ReplayCursor.Range> ranges) {
+    this.ranges = ranges;
     this.context = context;
     this.scratch = scratch;
     this.idleRows = idleRows;
@@ -147,7 +150,7 @@ final class KeptWindowCheck {
 
   private List<KeptWindows> readReports(Boundary kept) {
     return reportsByBoundary.computeIfAbsent(
-        kept, _ -> BarrierReports.readKeptWindows(context, kept));
+        kept, _ -> BarrierReports.readKeptWindows(context, ranges, kept));
   }
 
   /** Returns null unless the live junction kept windows of the same records as the replay has. */

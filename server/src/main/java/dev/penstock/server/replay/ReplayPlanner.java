@@ -85,6 +85,18 @@ public final class ReplayPlanner {
         false);
   }
 
+  /** Returns whether the part with {@code ranges} rebuilds the state of a junction's log. */
+  static boolean rebuildsLog(ReplayContext context, List<Range> ranges, long logId) {
+    int divisor = Math.max(1, countIndependentGroups(context));
+    return ranges.stream()
+        .anyMatch(
+            range -> computeGroup(range.partitionId(), divisor) == computeGroup(logId, divisor));
+  }
+
+  private static long computeGroup(long logId, int divisor) {
+    return (logId - FlowNode.getNodeKey(logId)) % divisor;
+  }
+
   /**
    * Returns the n for which partitions share state only if their indexes are equal modulo n, or 0
    * if none do.
@@ -106,7 +118,7 @@ public final class ReplayPlanner {
   /** A key moves between the layouts of an ingestor, so one server reads those in order. */
   private static long selectGroup(ReplayedPartition partition, int divisor) {
     if (divisor != 0) {
-      return (partition.getId() - FlowNode.getNodeKey(partition.getId())) % divisor;
+      return computeGroup(partition.getId(), divisor);
     }
     return partition.flow().layouts().size() > 1
         ? partition.flow().getIngestor().nodeKey()

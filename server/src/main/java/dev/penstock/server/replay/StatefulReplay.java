@@ -156,7 +156,8 @@ final class StatefulReplay implements AutoCloseable {
             this::addOutputs,
             this::addIntervals);
     IdleRowEmitter idleRows = new IdleRowEmitter(context, scratch, history, () -> hasReachedRange);
-    keptWindows = new KeptWindowCheck(context, scratch, idleRows, history);
+    List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
+    keptWindows = new KeptWindowCheck(context, scratch, idleRows, history, ranges);
     keptWindows.limitProgress(0);
     expiries = pass == Pass.VERIFY ? new ExpiryCheck(context, idleRows) : null;
     idleKeys =
@@ -187,7 +188,6 @@ final class StatefulReplay implements AutoCloseable {
     holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
     holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
     boundaries = new ArrayDeque<>(history.getBoundaries());
-    List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
     merger = new PartitionMerger(replay.splits());
     merger.addRanges(context, ranges);
     plannedCount = ranges.stream().mapToLong(ReplayCursor.Range::recordCount).sum();

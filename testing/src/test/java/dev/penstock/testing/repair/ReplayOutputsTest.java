@@ -144,6 +144,38 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(sink.getValues(name, "value")).contains(1L, 2L);
   }
 
+  /** Each of the 7 keys has an open window at both changes, and several servers have a part. */
+  @Test
+  void correctsWindowsThatSeveralInstancesKeptOpen() throws IOException {
+    Pipeline pipeline = createPipeline("instances");
+    String graph =
+        """
+        pipelines:
+          instances:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 4, schema: {key: string, value: int}}
+              sums: {kind: junction, inputs: [source], steps: [%s]}
+              step: {kind: junction, inputs: [sums], steps: [{set: {price: "%%d"}}]}
+              out: {kind: emitter, inputs: [step], sink: {type: http, url: "%s"}}
+        """
+            .formatted(WINDOW, sink.getUrl("instances"));
+    pipeline.applyText(graph.formatted(1));
+    pipeline.sendValues(1, 7);
+    String badRevision = pipeline.applyText(graph.formatted(100));
+    pipeline.sendValues(101, 107);
+    pipeline.applyText(graph.formatted(1));
+    pipeline.sendValues(201, 207);
+    waitUntil(() -> assertThat(getLatestById("instances")).hasSize(14));
+
+    JsonNode replay = replayFrom(pipeline, "instances", badRevision);
+
+    assertThat(replay.path("servers").size()).isGreaterThan(1);
+    assertThat(replay.path("exact").asBoolean()).isTrue();
+    assertThat(getLatestById("instances").values())
+        .hasSize(14)
+        .allMatch(row -> row.path("price").asInt() == 1);
+  }
+
   @Test
   void isInexactIfOnlyTheBadChangeOpenedAWindow() throws IOException {
     Pipeline pipeline = createPipeline("surplusWindow");
