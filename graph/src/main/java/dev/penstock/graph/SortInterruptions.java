@@ -82,6 +82,8 @@ public final class SortInterruptions {
   private final PlanResult.Plan plan;
   private final Map<String, String> newIds;
   private final Function<String, List<Backlog>> listBacklogs;
+  private final Predicate<GraphNode> hasFormerIngestor;
+  private final Map<Long, Boolean> hasFormerIngestorBySortKey = new HashMap<>();
   private final Map<String, List<Backlog>> backlogsByDestination = new HashMap<>();
   private final Map<List<Object>, Predicate<GraphNode>> bypassTests = new HashMap<>();
   private final Map<Graph, SetMultimap<String, Long>> streamKeysBySink = new HashMap<>();
@@ -101,7 +103,9 @@ public final class SortInterruptions {
       Graph base,
       PlanResult.Plan plan,
       Set<String> resetIds,
-      Function<String, List<Backlog>> listBacklogs) {
+      Function<String, List<Backlog>> listBacklogs,
+      Predicate<GraphNode> hasFormerIngestor) {
+    this.hasFormerIngestor = hasFormerIngestor;
     this.base = base;
     this.plan = plan;
     this.listBacklogs = listBacklogs;
@@ -125,13 +129,17 @@ public final class SortInterruptions {
    *
    * @param resetIds the nodes that the change puts with {@code resetState}
    * @param listBacklogs returns those at a destination of an emitter, and at its aliases
+   * @param hasFormerIngestor tests whether a sort of {@code base} can still hold records of an
+   *     ingestor that an earlier change has disconnected
    */
   public static @Nullable Conflict findConflict(
       Graph base,
       PlanResult.Plan plan,
       Set<String> resetIds,
-      Function<String, List<Backlog>> listBacklogs) {
-    SortInterruptions check = new SortInterruptions(base, plan, resetIds, listBacklogs);
+      Function<String, List<Backlog>> listBacklogs,
+      Predicate<GraphNode> hasFormerIngestor) {
+    SortInterruptions check =
+        new SortInterruptions(base, plan, resetIds, listBacklogs, hasFormerIngestor);
     plan.summary().windows().forEach(check::addDepartures);
     Conflict conflict = check.findArrivalDuringDeparture();
     if (conflict != null && conflict.idleNanosByIngestorKey.isEmpty()) {
@@ -156,9 +164,14 @@ public final class SortInterruptions {
           Destinations.matchAny(
               Destinations.findReached(base, List.of(old.nodeId())),
               SortInterruptions::listSuccessorKeys);
+      boolean passesOlderRecords =
+          plan.summary().streams().stream()
+              .anyMatch(stream ->
+                  stream.nodeKey() == old.nodeKey()
+                      && stream.release() == StreamChange.Release.DRAIN_INTO_HOLDER);
       if (sort != null) {
         findDestinations(graph, sort, true).stream()
-            .filter(getsDrainedRecords)
+            .filter(node -> passesOlderRecords || getsDrainedRecords.test(node))
             .forEach(destinations::add);
       }
     }
@@ -203,6 +216,11 @@ public final class SortInterruptions {
 
   /** Returns false if no idle time shows that the sort holds no record that can be overtaken. */
   private boolean requireIdleIngestors(Move departure, Move arrival) {
+    if (departure.isDrained
+        && hasFormerIngestorBySortKey.computeIfAbsent(
+            departure.sort.nodeKey(), _ -> hasFormerIngestor.test(departure.sort))) {
+      return false;
+    }
     long delayNanos =
         maxDelayNanosBySortKey.computeIfAbsent(
             departure.sort.nodeKey(), _ -> SortedPaths.getMaxDelayNanos(base, departure.sort));

@@ -50,13 +50,23 @@ final class SortedPaths {
       Graph graph, GraphNode sort, GraphNode oldSort, Predicate<GraphNode> endsOrder) {
     HoldTimeouts timeouts = parseTimeouts(oldSort);
     return findDestinations(
-        graph,
-        sort,
-        node ->
-            endsOrder.test(node)
-                || (node.getLogic().hasSort()
-                    ? parseTimeouts(node).coversMaxHoldTime(timeouts)
-                    : parseTimeouts(node).covers(timeouts)));
+        graph, sort, node -> endsOrder.test(node) || coversTimeouts(node, timeouts));
+  }
+
+  /** Returns the later windows and sorts that hold the drained records of {@code sort} as long. */
+  static List<GraphNode> findCoveringHolders(Graph graph, GraphNode sort) {
+    HoldTimeouts timeouts = parseTimeouts(sort);
+    return Destinations.findReached(
+            graph, graph.getConsumerIds(sort.nodeId()), node -> !node.getLogic().hasWindow())
+        .stream()
+        .filter(node -> node.getLogic().holdingStep() != null && coversTimeouts(node, timeouts))
+        .toList();
+  }
+
+  private static boolean coversTimeouts(GraphNode holder, HoldTimeouts timeouts) {
+    return holder.getLogic().hasSort()
+        ? parseTimeouts(holder).coversMaxHoldTime(timeouts)
+        : parseTimeouts(holder).covers(timeouts);
   }
 
   /** Returns the sorts whose order the stream {@code streamKey} has, also behind keyed relays. */

@@ -32,6 +32,16 @@ public record StreamChange(
     TRANSFER,
 
     /** As {@link #KEEP}, and only partition counts change, so no key comes from elsewhere. */
-    CONTINUE
+    CONTINUE,
+
+    /**
+     * As {@link #DRAIN}, for a sort whose order a later window or sort restores. That step's
+     * timeouts are running, so records that are older than the drained ones follow them at once.
+     */
+    DRAIN_INTO_HOLDER;
+
+    public boolean isDrain() {
+      return this == DRAIN || this == DRAIN_INTO_HOLDER;
+    }
   }
 }

@@ -133,7 +133,7 @@ final class StreamEffects {
     WindowEffect effect;
     if (splits.isSplit(key)) {
       effect = WindowEffect.SPLIT;
-    } else if (getRelease(key) == Release.DRAIN) {
+    } else if (getRelease(key).isDrain()) {
       effect = WindowEffect.DRAIN;
     } else if (old.getLogic().hasSort()) {
       effect = WindowEffect.HOLD;
@@ -168,9 +168,19 @@ final class StreamEffects {
       return graph.findNodeByKey(key) == null ? Release.TRANSFER : kept;
     }
     if (drainedKeys.contains(key)) {
-      return Release.DRAIN;
+      return drainsIntoHolder(oldGraph.getNodeByKey(key))
+          ? Release.DRAIN_INTO_HOLDER
+          : Release.DRAIN;
     }
     return splits.isSplit(key) ? Release.SPLIT : kept;
+  }
+
+  private boolean drainsIntoHolder(GraphNode old) {
+    return old.getLogic().hasSort()
+        && SortedPaths.findCoveringHolders(oldGraph, old).stream()
+            .anyMatch(holder ->
+                !splits.isSplit(holder.nodeKey())
+                    && graph.findNode(renames.getNewId(holder.nodeId())) != null);
   }
 
   private void addGate(String nodeId, long ingestorKey, String ingestorId) {

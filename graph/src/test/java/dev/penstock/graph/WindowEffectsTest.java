@@ -350,7 +350,7 @@ class WindowEffectsTest {
   private String commitAndFindInterruption(Operation... operations) {
     SortInterruptions.Conflict conflict =
         SortInterruptions.findConflict(
-            graph.getGraph(), graph.commit(operations), Set.of(), _ -> List.of());
+            graph.getGraph(), graph.commit(operations), Set.of(), _ -> List.of(), _ -> false);
     return conflict == null ? null : conflict.detail();
   }
 

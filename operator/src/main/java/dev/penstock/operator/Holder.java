@@ -94,8 +94,14 @@ public interface Holder {
   /** Emits up to {@code maxRowCount} old parts. Returns null if none was left. */
   @Nullable Emission emitOldParts(StateContext state, long nowNanos, int maxRowCount);
 
-  /** Emits up to {@code maxRowCount} windows or held records. Returns null if none was left. */
-  @Nullable Emission drain(StateContext state, long nowNanos, int maxRowCount);
+  /**
+   * Emits up to {@code maxRowCount} windows or held records. Returns null if none was left.
+   *
+   * @param passesOlderRecords whether a sort then releases at once, instead of sorting, each record
+   *     that is older than a drained one of its key
+   */
+  @Nullable Emission drain(
+      StateContext state, long nowNanos, int maxRowCount, boolean passesOlderRecords);
 
   /**
    * Ends {@code state.streamRevision()} at the barrier of {@code revision}, without visiting a key.

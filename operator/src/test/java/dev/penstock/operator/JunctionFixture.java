@@ -148,7 +148,7 @@ final class JunctionFixture {
 
   List<String> drain(int maxRowCount, String... fields) {
     return emitAll(
-        () -> junction.getHolder().drain(createContext(), ingestTimeNanos, maxRowCount),
+        () -> junction.getHolder().drain(createContext(), ingestTimeNanos, maxRowCount, false),
         maxRowCount,
         fields);
   }

@@ -106,7 +106,10 @@ public final class OperatorBenchmark {
     printNanosPerKey("checkpoint", keyCount, store.startCheckpoint(false)::readNext, 128 << 10);
     if (junction.hasWindow()) {
       printNanosPerKey(
-          "drain", keyCount, rowCount -> junction.getHolder().drain(state, 0, rowCount), 4096);
+          "drain",
+          keyCount,
+          rowCount -> junction.getHolder().drain(state, 0, rowCount, false),
+          4096);
     }
     System.out.println();
     store.close();

@@ -7,6 +7,7 @@ import dev.penstock.control.state.BacklogLimit;
 import dev.penstock.control.state.BacklogSuffixes;
 import dev.penstock.control.state.ControlState;
 import dev.penstock.control.state.EndedIdPeriods;
+import dev.penstock.control.state.FormerIngestors;
 import dev.penstock.control.state.GraphEdit;
 import dev.penstock.control.state.NodeRecord;
 import dev.penstock.control.state.PausedInputs;
@@ -270,7 +271,8 @@ final class ChangePlanner {
                 plan.baseGraph(),
                 plan.result(),
                 listResetIds(request),
-                new SinkBacklogs(context.state, plan.result())::listBacklogs)
+                new SinkBacklogs(context.state, plan.result())::listBacklogs,
+                sort -> FormerIngestors.hasUnretiredRecords(context.state, plan.baseGraph(), sort))
             : null;
     if (interruption != null && !interruption.isAvoidable(plan.edit().ingestorKeys())) {
       return createConflict(interruption.detail());

@@ -186,17 +186,20 @@ public final class FlowEvaluator implements AutoCloseable {
   /** Emits the open windows as a barrier at {@code origin} would, and passes on their outputs. */
   public void flushWindows(Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
     for (Program program : programs) {
-      drainJunction(program.getNode(), origin, consumer);
+      drainJunction(program.getNode(), origin, false, consumer);
     }
   }
 
-  /** As {@link #flushWindows}, for one node. */
+  /** As {@link #flushWindows}, for one node. See {@link Holder#drain}. */
   public void drainJunction(
-      FlowNode node, Origin origin, Consumer<Map<Long, Junction.Output>> consumer) {
+      FlowNode node,
+      Origin origin,
+      boolean passesOlderRecords,
+      Consumer<Map<Long, Junction.Output>> consumer) {
     StateStore store = stores.get(node.nodeKey());
     Holder holder = store == null ? null : getJunction(node).getHolder();
     if (store != null && holder != null) {
-      drainHolder(node, holder, store, origin, consumer);
+      drainHolder(node, holder, store, origin, passesOlderRecords, consumer);
     }
   }
 
@@ -322,6 +325,7 @@ public final class FlowEvaluator implements AutoCloseable {
       Holder holder,
       StateStore store,
       Origin origin,
+      boolean passesOlderRecords,
       Consumer<Map<Long, Junction.Output>> consumer) {
     PartSize size = new PartSize();
     size.shrinkFrom((long) MAX_FLUSH_ROW_COUNT * BatchLimit.DIVISOR);
@@ -337,7 +341,10 @@ public final class FlowEvaluator implements AutoCloseable {
                 rowCount,
                 () ->
                     runWithUndoLog(
-                        store, () -> holder.drain(state, origin.ingestTimeNanos(), rowCount)));
+                        store,
+                        () ->
+                            holder.drain(
+                                state, origin.ingestTimeNanos(), rowCount, passesOlderRecords)));
       } catch (BatchLimit.ExceededException _) {
         size.shrinkFrom(rowCount);
         continue;

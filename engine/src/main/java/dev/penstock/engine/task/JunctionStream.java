@@ -272,8 +272,7 @@ final class JunctionStream implements Scheduler.Pollable {
   }
 
   private void advanceToBarrier(StreamBarrier due) {
-    boolean endsHeldRows =
-        due.release() == StreamChange.Release.SPLIT || due.release() == StreamChange.Release.DRAIN;
+    boolean endsHeldRows = due.release() == StreamChange.Release.SPLIT || due.release().isDrain();
     if (!(endsHeldRows
         ? services.handover().hasAllEntries()
         : services.handover().hasSharedEntries())) {
@@ -302,13 +301,17 @@ final class JunctionStream implements Scheduler.Pollable {
     long oldestHeldRevision = revision;
     if (previous != null && holder != null) {
       boolean isTransfer = release == StreamChange.Release.TRANSFER;
-      boolean drains = isTransfer || release == StreamChange.Release.DRAIN;
+      boolean drains = isTransfer || release.isDrain();
+      boolean passesOlderRecords = release == StreamChange.Release.DRAIN_INTO_HOLDER;
       if (drains && drainedRevision < revision) {
         drainStartNanos = isDraining ? drainStartNanos : context.loop().getEpochNanos();
         isDraining = true;
         emitRows(
             previous,
-            isTransfer ? holder::emitOldParts : holder::drain,
+            isTransfer
+                ? holder::emitOldParts
+                : (stateContext, nowNanos, rowCount) ->
+                    holder.drain(stateContext, nowNanos, rowCount, passesOlderRecords),
             MAX_STEP_ROW_COUNT,
             () -> drainedRevision = revision);
         return;

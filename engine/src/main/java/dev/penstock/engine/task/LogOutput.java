@@ -19,7 +19,6 @@ import dev.penstock.engine.protocol.LogRequest;
 import dev.penstock.engine.state.LogState;
 import dev.penstock.engine.task.JunctionRunner.Division;
 import dev.penstock.engine.transfer.StateHandover;
-import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.ClockSteps;
@@ -426,7 +425,7 @@ final class LogOutput implements TaskOutput {
   private boolean admitsDrain(Program program, Origin origin, Barrier barrier) {
     StreamBarrier own = program.hasSort() ? barrier.findStream(log.getNodeKey()) : null;
     return own == null
-        || own.release() != StreamChange.Release.DRAIN
+        || !own.release().isDrain()
         || hasPassedBarrier(log.getLogId(), barrier.revision())
         || times.admitsDrain(origin, own, results.getOwnStream().barrierRevision());
   }

@@ -39,13 +39,14 @@ final class KeyWindows {
   long splitUntilNanos = Long.MIN_VALUE;
 
   /**
-   * The latest time of a record that a limit has released from a sort. Older ones leave at once.
+   * The latest time of a record that a limit, or a drain into a later window or sort, has released
+   * from a sort. Older ones leave at once.
    */
   long drainedUntilNanos = Long.MIN_VALUE;
 
   /**
-   * The same for a change. Older records are still sorted, because they can have destinations that
-   * the drained ones lacked.
+   * The same for any other drain. Older records are still sorted, because they can have
+   * destinations that the drained ones lacked.
    */
   long barrierUntilNanos = Long.MIN_VALUE;
 

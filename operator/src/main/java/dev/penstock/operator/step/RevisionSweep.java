@@ -5,6 +5,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.StateTable;
 import dev.penstock.operator.state.StreamHistory;
+import java.util.List;
 
 /**
  * One step of the scan that emits all windows or held records from before a revision. Used once.
@@ -16,6 +17,7 @@ final class RevisionSweep {
   private final Junction.StateContext state;
   private final Origin origin;
   private final long endRevision;
+  private final boolean passesOlderRecords;
   private final StateTable table;
   private final WindowCloser closer;
   private final EmittedWindows emitted;
@@ -28,11 +30,13 @@ final class RevisionSweep {
       StreamHistory history,
       Origin origin,
       long endRevision,
-      int maxRowCount) {
+      int maxRowCount,
+      boolean passesOlderRecords) {
     this.step = step;
     this.state = state;
     this.origin = origin;
     this.endRevision = endRevision;
+    this.passesOlderRecords = passesOlderRecords;
     remainingRowCount = maxRowCount;
     table = step.declaration().openTable(state);
     closer =
@@ -74,9 +78,13 @@ final class RevisionSweep {
       return true;
     }
     byte[] key = table.copyKey(address);
-    for (OpenWindow window :
+    List<OpenWindow> removed =
         closer.removeAtBarrier(
-            entry, open -> open.streamRevision < endRevision && remainingRowCount-- > 0)) {
+            entry, open -> open.streamRevision < endRevision && remainingRowCount-- > 0);
+    if (passesOlderRecords) {
+      entry.markDrained(removed);
+    }
+    for (OpenWindow window : removed) {
       budget.chargeWindow(window, key);
       emitted.addWindow(window, entry, key, 0, false);
     }

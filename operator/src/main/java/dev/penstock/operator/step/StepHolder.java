@@ -81,12 +81,13 @@ final class StepHolder implements Holder {
     List<ClosedRange> ranges = StreamHistory.read(state.store()).getRanges();
     return window.timing().isSort() || ranges.isEmpty()
         ? null
-        : emitBefore(ranges.getLast().closeRevision(), state, nowNanos, maxRowCount);
+        : emitBefore(ranges.getLast().closeRevision(), state, nowNanos, maxRowCount, false);
   }
 
   @Override
-  public @Nullable Emission drain(StateContext state, long nowNanos, int maxRowCount) {
-    return emitBefore(state.streamRevision() + 1, state, nowNanos, maxRowCount);
+  public @Nullable Emission drain(
+      StateContext state, long nowNanos, int maxRowCount, boolean passesOlderRecords) {
+    return emitBefore(state.streamRevision() + 1, state, nowNanos, maxRowCount, passesOlderRecords);
   }
 
   @Override
@@ -172,14 +173,24 @@ final class StepHolder implements Holder {
   }
 
   private @Nullable Emission emitBefore(
-      long endRevision, StateContext state, long nowNanos, int maxRowCount) {
+      long endRevision,
+      StateContext state,
+      long nowNanos,
+      int maxRowCount,
+      boolean passesOlderRecords) {
     if (getCounts(state).getOldestRevision() >= endRevision) {
       return null;
     }
     Origin origin = new Origin(state.streamPartitionId(), 0, state.streamRevision(), nowNanos);
     RevisionSweep sweep =
         new RevisionSweep(
-            window, state, StreamHistory.read(state.store()), origin, endRevision, maxRowCount);
+            window,
+            state,
+            StreamHistory.read(state.store()),
+            origin,
+            endRevision,
+            maxRowCount,
+            passesOlderRecords);
     return createEmission(sweep.emitWindows(), state, 0, new ArrayList<>(0), false);
   }
 

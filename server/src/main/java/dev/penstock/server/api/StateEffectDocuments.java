@@ -112,7 +112,7 @@ final class StateEffectDocuments {
       List<Report.GatePassed> gateTimes) {
     Set<Long> drainedKeys =
         plan.streams().stream()
-            .filter(stream -> stream.release() == StreamChange.Release.DRAIN)
+            .filter(stream -> stream.release().isDrain())
             .map(StreamChange::nodeKey)
             .collect(Collectors.toSet());
     for (PlanSummary.Windows windows : plan.windows()) {

@@ -235,10 +235,17 @@ final class DeliveredIntervals implements AutoCloseable {
         scratch.emitIdleWindows(boundary, holder);
       }
     }
+    Set<Long> passingKeys =
+        passed.stream()
+            .filter(boundary -> ScratchJunctions.passesOlderRecords(boundary.stream()))
+            .map(boundary -> boundary.node().nodeKey())
+            .collect(Collectors.toSet());
     next.releasedKeys().stream()
         .map(holdersByKey::get)
         .filter(Objects::nonNull)
-        .forEach(node -> scratch.releaseRows(node, next.revision(), next.timeNanos()));
+        .forEach(node ->
+            scratch.releaseRows(
+                node, next.revision(), next.timeNanos(), passingKeys.contains(node.nodeKey())));
     passed.forEach(scratch::switchStream);
     long previousRevision = version.revision();
     version = next;

@@ -374,7 +374,8 @@ final class ScratchJunctions implements AutoCloseable {
   private void discardState(StateHistory.Boundary boundary) {
     FlowNode node = boundary.node();
     if (releasesRows(boundary.stream())) {
-      releaseRows(node, boundary.revision(), boundary.timeNanos());
+      releaseRows(
+          node, boundary.revision(), boundary.timeNanos(), passesOlderRecords(boundary.stream()));
     }
     if (boundary.startedNames().containsAll(junctions.apply(node).getStateLayouts().keySet())) {
       Optional.ofNullable(stores.remove(node.nodeKey())).ifPresent(StateStore::close);
@@ -393,10 +394,17 @@ final class ScratchJunctions implements AutoCloseable {
 
   /** Emits the windows and records that {@code node} holds. */
   void releaseRows(FlowNode node, long revision, long timeNanos) {
+    releaseRows(node, revision, timeNanos, false);
+  }
+
+  void releaseRows(FlowNode node, long revision, long timeNanos, boolean passesOlderRecords) {
     FlowEvaluator evaluator = holdingEvaluators.get(node.nodeKey());
     if (evaluator != null) {
       evaluator.drainJunction(
-          evaluator.getNode(node.nodeKey()), new Origin(0, 0, revision, timeNanos), consumer);
+          evaluator.getNode(node.nodeKey()),
+          new Origin(0, 0, revision, timeNanos),
+          passesOlderRecords,
+          consumer);
     }
   }
 
@@ -412,8 +420,11 @@ final class ScratchJunctions implements AutoCloseable {
 
   static boolean releasesRows(@Nullable StreamChange stream) {
     return stream != null
-        && (stream.release() == StreamChange.Release.SPLIT
-            || stream.release() == StreamChange.Release.DRAIN);
+        && (stream.release() == StreamChange.Release.SPLIT || stream.release().isDrain());
+  }
+
+  static boolean passesOlderRecords(@Nullable StreamChange stream) {
+    return stream != null && stream.release() == StreamChange.Release.DRAIN_INTO_HOLDER;
   }
 
   /** Emits what {@code node} would have emitted by {@code nowNanos} without further records. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Without allowReorder, a sort's outputs stay in the order of event time through a change. */
 final class SortedOrderTest {
   private static final String SORT = "{'sort': {'time': 'time', 'lateness': '60s'}}";
+  private static final String SHORT_SORT = SORT.replace("}}", ", 'maxHoldTime': '60s'}}");
   private static final String COUNTER =
       "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}";
   private static final String WINDOW = "{'window': {'time': 'time', 'size': '60s'}}";
@@ -559,6 +560,95 @@ final class SortedOrderTest {
     cluster.appendTimes("p.a", 4, 3, 6);
 
     assertThat(awaitSeconds()).containsExactly(3L, 4L, 6L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sort, false", "sort, true", "session, false", "session, true"})
+  void passesAnOlderRecordBeforeTheDrainedOnesTimeOutInALaterStep(String type, boolean failsOver) {
+    createSortBeforeCoveringStep(type);
+    applyChange(createJunction("sort", "'a'", FILTER + ", " + SHORT_SORT));
+    if (failsOver) {
+      killPrimary("p.sort");
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(25));
+    cluster.appendTimes("p.a", 3);
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+
+    if (type.equals("sort")) {
+      assertThat(listSeconds()).containsExactly(3L, 5L);
+    } else {
+      assertThat(listCounts()).containsExactly(2L);
+    }
+  }
+
+  @Test
+  void refusesANewSinkOfASortThatIsDrainedIntoALaterStep() {
+    createSortBeforeCoveringStep("sort");
+    Operation edit = createJunction("second", "'sort'", FILTER + ", " + SHORT_SORT);
+
+    assertThat(submitChange(edit, SequencedCluster.createEmitter("p.new", "data-2", "sort", 2)))
+        .isNotNull();
+    applyChange(edit);
+  }
+
+  @Test
+  void sortsRecordsForASinkThatJoinsAfterADrainIntoALaterStep() {
+    createSortBeforeCoveringStep("sort");
+    applyChange(createJunction("second", "'sort'", FILTER + ", " + SHORT_SORT));
+    applyChange(SequencedCluster.createEmitter("p.new", "data-2", "sort", 2));
+    cluster.appendTimes("p.a", 4, 3);
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+    List<Long> times =
+        cluster.getOutputs().stream()
+            .filter(output -> output.destination() == 2)
+            .map(output -> (Long) output.fields().get("time"))
+            .toList();
+
+    assertThat(times).hasSize(2);
+    expectFailure("sorts7-3", () -> assertThat(times).isSorted());
+  }
+
+  private void createSortBeforeCoveringStep(String type) {
+    String session =
+        "{'window': {'time': 'time', 'gap': '30s', 'lateness': '60s', 'idleTimeout': '60s', 'aggregates': {'n': {'sum': '1'}}}}";
+    applyChange(
+        createNode("p.a", "data-1", INGESTOR),
+        createJunction("sort", "'a'", SHORT_SORT),
+        createJunction("second", "'sort'", type.equals("sort") ? SHORT_SORT : session),
+        createEmitter("out", "second"));
+    cluster.appendTimes("p.a", 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disconnect", "delete", "recreate"})
+  void refusesADrainUntilTheRecordsOfAFormerIngestorHaveLeft(String edit) {
+    createSort(SORT);
+    Operation sortOfBoth = createJunction("sort", "'a', 'next'", SORT);
+    applyChange(createNode("p.next", "data-1", INGESTOR), sortOfBoth);
+    cluster.appendTimes("p.a", 5);
+    Operation sortOfNext = createJunction("sort", "'next'", SORT);
+    if (edit.equals("disconnect")) {
+      applyChange(sortOfNext);
+    } else {
+      applyChange(sortOfNext, Operation.delete("p.a"));
+    }
+    if (edit.equals("recreate")) {
+      applyChange(createNode("p.a", "data-1", INGESTOR), sortOfBoth);
+    }
+    Operation[] drain = {
+      Operation.delete("p.sort"),
+      createJunction("resorted", "'next'", SORT),
+      createEmitter("out", "resorted"),
+      new Operation.AllowStateReset()
+    };
+
+    assertThat(submitChange(drain))
+        .isNotNull()
+        .extracting(ChangeView.Refusal::detail)
+        .asString()
+        .contains("drains the sort in p.sort");
+    assertThat(awaitSeconds()).containsExactly(5L);
+    applyChange(drain);
   }
 
   @Test
