@@ -24,6 +24,9 @@ SCENARIOS = {
     "added-sort": [["totals", "spread"], ["spread", "sorted", "totals"], []],
     "relay-last": [["spread", "sorted"], ["sorted", "totals", "spread"], []],
     "reverted": [["sorted", "spread"], ["spread", "totals", "sorted"], ["sorted", "spread"]],
+    "removed-relay": [["totals", "spread"], ["spread", "sorted", "totals"], ["sorted", "totals"]],
+    "moved-relay": [["spread", "totals"], ["totals", "sorted", "spread"], ["totals", "spread", "sorted"]],
+    "swapped-again": [["spread", "sorted"], ["sorted", "totals", "spread"], ["spread", "totals", "sorted"]],
 }
 
 

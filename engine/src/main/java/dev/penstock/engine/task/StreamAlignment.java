@@ -324,6 +324,10 @@ final class StreamAlignment {
     if (first.closed() && first.closeRevision() <= revision) {
       return true;
     }
+    // An input of a later change has no earlier rows, and can await the consumers of this barrier.
+    if (first.openRevision() > revision && isBeforeLoss(revision)) {
+      return false;
+    }
     // A new input has no earlier rows. Only a stream without records must learn whether it has had
     // any.
     return hasBarrier
