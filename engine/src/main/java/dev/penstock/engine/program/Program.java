@@ -166,6 +166,13 @@ public final class Program {
     return node.hasStep("deduplicate") ? deduplicatedKey.get().orElse(null) : "";
   }
 
+  /** Returns whether state that expires under this program may last longer under {@code later}. */
+  public boolean mayExpireStateBefore(@Nullable Program later) {
+    return junction != null
+        && junction.getTimeoutNanos() != Long.MAX_VALUE
+        && (later == null || !stateLogic.get().equals(later.stateLogic.get()));
+  }
+
   /** Returns a hash of everything that determines what the flow writes to the node's state. */
   public long getStateLogicHash() {
     return Hashing.sha256().hashUnencodedChars(stateLogic.get() + node.inputs()).asLong();

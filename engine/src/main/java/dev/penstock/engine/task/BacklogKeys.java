@@ -67,6 +67,8 @@ final class BacklogKeys implements RemainingInput {
         isIndependent &=
             !segments.isEmpty()
                 && lane.isDisconnected()
+                && (hasEndedInputAt(segments.getLast().closeRevision())
+                    || !needsHorizon(lane, segments.getLast().closeRevision(), null))
                 && isIndependentOf(lane, segments.getLast().closeRevision(), keys);
       }
     }
@@ -85,6 +87,32 @@ final class BacklogKeys implements RemainingInput {
             ? findScan(lane, revision)
             : null;
     return scan != null && scan.excludesKeys(revision, keys);
+  }
+
+  /**
+   * Returns whether {@code later} could read entries that have expired in the segments of {@code
+   * lane} before {@code revision}. Only a lane that closes such a segment records that expiry.
+   *
+   * @param later null if it is unknown
+   */
+  boolean needsHorizon(Lane lane, long revision, @Nullable Program later) {
+    for (SliceItem.Segment segment : lane.listUnfinishedSegments()) {
+      if (segment.openRevision() < revision) {
+        Program program = context.programs().find(segment.signature(), onScanned);
+        if (program == null || program.mayExpireStateBefore(later)) {
+          return true;
+        }
+      }
+      if (segment.omittedRevision() != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasEndedInputAt(long revision) {
+    return state.getStreams().stream()
+        .anyMatch(stream -> stream.openRevision() == 0 && stream.barrierRevision() >= revision);
   }
 
   /** Drops the keys of the backlogs that have ended. */

@@ -42,9 +42,14 @@ final class BarrierAlignment {
    * What one or more lanes wait for.
    *
    * @param revision the other partitions must have passed their barriers up to this one
+   * @param isFirst whether its lane has closed no segment in this log
    */
   private record WaitingSegment(
-      Program program, long revision, long inputLogRevision, boolean precedesHeldRows) {}
+      Program program,
+      long revision,
+      long inputLogRevision,
+      boolean precedesHeldRows,
+      boolean isFirst) {}
 
   private record LaneSegment(long partitionId, long openRevision) {}
 
@@ -117,7 +122,11 @@ final class BarrierAlignment {
     StreamState stream = state.getStream(partitionId);
     StreamLogic logic = resolveLogic(stream, program, openRevision);
     return new WaitingSegment(
-        program, logic.revision(), logic.inputLogRevision(), stream.holdsOlderRows());
+        program,
+        logic.revision(),
+        logic.inputLogRevision(),
+        stream.holdsOlderRows(),
+        stream.logic() == null);
   }
 
   /** The stream of a {@code window} or {@code sort} has one barrier for all keys. */
@@ -130,8 +139,12 @@ final class BarrierAlignment {
   private boolean isIndependentOf(WaitingSegment segment, RecordKeys keys) {
     boolean isIndependent = true;
     for (Lane lane : streamAwaitedLanes(segment).toList()) {
-      Long revision = Objects.requireNonNull(pendingRevisions.get(lane)).floor(segment.revision());
-      isIndependent &= backlogKeys.isIndependentOf(lane, Objects.requireNonNull(revision), keys);
+      long revision =
+          Objects.requireNonNull(
+              Objects.requireNonNull(pendingRevisions.get(lane)).floor(segment.revision()));
+      isIndependent &=
+          !(segment.isFirst() && backlogKeys.needsHorizon(lane, revision, segment.program()))
+              && backlogKeys.isIndependentOf(lane, revision, keys);
     }
     return isIndependent;
   }

@@ -59,7 +59,9 @@ final class BarrierWriter {
             stream.partitionId(),
             Math.max(head.nextRecordNumber(), followsRecords ? 1 : 0),
             stream.barrierRevision(),
-            Math.max(head.ingestTimeNanos(), watermarkNanos)),
+            Math.max(
+                head.ingestTimeNanos(),
+                OverdueRows.limitBarrierTime(writer.getState(), watermarkNanos))),
         Mark.getPosition(writer.getUniqueEndOffset()),
         new RevisionRange(oldestHeldRevision, barrier.revision()),
         heldTimes,

@@ -110,11 +110,16 @@ final class JunctionState {
 
   /** Returns the context of a call that no entry causes, and in which no time passes. */
   Junction.StateContext createContext(Program program, long streamRevision) {
+    return createContext(program, streamRevision, 0);
+  }
+
+  private Junction.StateContext createContext(
+      Program program, long streamRevision, long oldestPendingNanos) {
     return new Junction.StateContext(
         store,
         program.getNode().stateId(),
         streamRevision,
-        0,
+        oldestPendingNanos,
         createEndTest(true),
         watermark.listInputPartitionIds(),
         Long.MAX_VALUE,
@@ -132,7 +137,7 @@ final class JunctionState {
     StreamState own = state.getStream(origin.partitionId());
     Objects.requireNonNull(program.getJunction())
         .finalizeExpiry(
-            new Junction.StateContext(store, program.getNode().stateId(), 0),
+            createContext(program, 0, getSlowestInputNanos()),
             own.openRevision(),
             origin.ingestTimeNanos());
     List<StateUpdate> updates = drainUpdates();
@@ -242,6 +247,13 @@ final class JunctionState {
 
   void close() {
     isClosed = true;
+  }
+
+  private long getSlowestInputNanos() {
+    return watermark.listInputPartitionIds().stream()
+        .mapToLong(partitionId -> state.getStream(partitionId).head().ingestTimeNanos())
+        .min()
+        .orElse(0);
   }
 
   /** Copied windows can name a partition whose first barrier has yet to arrive. */

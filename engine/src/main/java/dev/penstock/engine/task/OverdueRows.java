@@ -1,6 +1,7 @@
 package dev.penstock.engine.task;
 
 import dev.penstock.engine.state.InputClockSteps;
+import dev.penstock.engine.state.LogState;
 import dev.penstock.operator.Holder;
 import dev.penstock.runtime.EventLoop;
 import java.util.Collection;
@@ -48,7 +49,7 @@ final class OverdueRows {
    * @param dueNanos the earliest time at which a partition has yet to examine a key
    */
   long limitTime(long partitionId, long watermarkNanos, long dueNanos) {
-    if (dueNanos >= watermarkNanos - Holder.MAX_EMISSION_DELAY_NANOS) {
+    if (!isOverdue(dueNanos, watermarkNanos)) {
       return watermarkNanos;
     }
     long nowNanos = loop.getMonotonicNanos();
@@ -58,10 +59,29 @@ final class OverdueRows {
       sweptPartitionIds.clear();
     }
     sweptPartitionIds.add(partitionId);
-    // The stream would mark only the part of a step that its time first jumps over.
     return nowNanos - holdStartNanos < MAX_HOLD_NANOS || awaitsEntry()
-        ? clockSteps.findStepStartNanos(dueNanos + Holder.MAX_EMISSION_DELAY_NANOS)
+        ? getHeldNanos(clockSteps, dueNanos)
         : watermarkNanos;
+  }
+
+  /**
+   * Returns the time for a barrier of the stream. A partition that waits at the barrier emits its
+   * overdue rows only after it.
+   */
+  static long limitBarrierTime(LogState state, long watermarkNanos) {
+    long dueNanos = state.getStore().getEarliestDueNanos();
+    return isOverdue(dueNanos, watermarkNanos)
+        ? getHeldNanos(state.getInputClockSteps(), dueNanos)
+        : watermarkNanos;
+  }
+
+  private static boolean isOverdue(long dueNanos, long watermarkNanos) {
+    return dueNanos < watermarkNanos - Holder.MAX_EMISSION_DELAY_NANOS;
+  }
+
+  /** The stream would mark only the part of a step that its time first jumps over. */
+  private static long getHeldNanos(InputClockSteps clockSteps, long dueNanos) {
+    return clockSteps.findStepStartNanos(dueNanos + Holder.MAX_EMISSION_DELAY_NANOS);
   }
 
   private boolean awaitsEntry() {

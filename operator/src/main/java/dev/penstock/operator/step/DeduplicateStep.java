@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,8 @@ record DeduplicateStep(
     StateTable table = declaration.openTable(attempt.getState());
     TableLookup lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
     long nowNanos = input.getLatestIngestTimeNanos();
-    long expiredUntilNanos =
-        declaration.getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
+    LongUnaryOperator expiry =
+        declaration.readExpiry(attempt.getState(), input.origin().revision());
     long cutoffNanos = attempt.getEvictionTimeNanos() - declaration.expiryNanos();
     PassHistory history = new PassHistory(declaration, attempt.getState(), cutoffNanos);
     ClockLag lag = ClockLag.find(attempt.getState().store(), input.origin().partitionId());
@@ -93,6 +94,8 @@ record DeduplicateStep(
     int count = 0;
     for (int group = 0; group < rows.length; group++) {
       int address = lookup.getAddress(group);
+      long expiredUntilNanos =
+          expiry.applyAsLong(StateDeclaration.getReadNanos(input, keys.getFirstRow(group)));
       if (address == StateTable.ABSENT
           || !(history.hasPassBetween(address, expiredUntilNanos, endNanos)
               || (lagNanos != 0

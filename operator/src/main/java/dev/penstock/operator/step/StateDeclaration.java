@@ -1,19 +1,18 @@
 package dev.penstock.operator.step;
 
 import dev.penstock.core.data.Origin;
+import dev.penstock.core.data.Records;
 import dev.penstock.operator.Junction;
-import dev.penstock.operator.state.ByteReader;
-import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateTable;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * One table of keyed state.
  *
  * <p>Expired entries are evicted gradually, so a change that lengthens the expiry would revive some
- * of them. A second table therefore has one entry, the <i>horizon</i>: the expiry in force at a
- * barrier, with the ingest time up to which entries had expired by then.
+ * of them. A second table therefore has the {@link ExpiryHorizons}.
  *
  * @param name identifies the state across changes
  * @param layout what must be equal for a change to keep the state
@@ -21,8 +20,6 @@ import java.util.List;
  * @param expiryNanos {@link Long#MAX_VALUE} if entries do not expire
  */
 record StateDeclaration(String name, String layout, long tableId, long expiryNanos) {
-  private static final byte[] HORIZON_KEY = {0};
-
   /** An eviction without records examines as many keys as a batch of this size. */
   private static final int EVICTION_ROW_COUNT = 16_384;
 
@@ -32,6 +29,17 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
         ? 0
         : getStore(state)
             .advanceEvictionTime(Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()));
+  }
+
+  /**
+   * Returns the time at which {@code row} reads state. One release of a window or a sort can span a
+   * whole pause. A keyed relay's time can be ahead of its rows, and entries are stored under it.
+   */
+  static long getReadNanos(Records input, int row) {
+    long rowNanos = input.getIngestTimeNanos(row);
+    return input.provenance() != null && input.provenance().isRekeyed(row)
+        ? Math.max(rowNanos, input.origin().ingestTimeNanos())
+        : rowNanos;
   }
 
   List<String> getTableNames(long stateId) {
@@ -64,21 +72,18 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
 
   /** Returns the time at or before which an entry has expired for a record of {@code revision}. */
   long getExpiredUntilNanos(Junction.StateContext state, long revision, long nowNanos) {
-    long untilNanos = expiryNanos == Long.MAX_VALUE ? Long.MIN_VALUE : nowNanos - expiryNanos;
-    StateTable table =
-        getStore(state).findTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX);
-    int address = table == null ? StateTable.ABSENT : table.findAddress(HORIZON_KEY);
-    if (table == null || address == StateTable.ABSENT) {
-      return untilNanos;
-    }
-    ByteReader horizon = new ByteReader(table.readValue(address), 0);
-    long openRevision = horizon.readLong();
-    long earlierExpiryNanos = horizon.readLong();
-    // A lagging partition's records can precede the horizon's segment, or its barrier.
-    return revision < openRevision
-        ? untilNanos
-        : Math.max(
-            untilNanos, Math.min(table.getTimeNanos(address), nowNanos - earlierExpiryNanos));
+    return readExpiry(state, revision).applyAsLong(nowNanos);
+  }
+
+  /** Returns {@link #getExpiredUntilNanos} as a function of a record's time. */
+  LongUnaryOperator readExpiry(Junction.StateContext state, long revision) {
+    ExpiryHorizons horizons =
+        new ExpiryHorizons(
+            getStore(state).findTable(getTableName(state.stateId()) + StateTable.HORIZON_SUFFIX));
+    return nowNanos ->
+        Math.max(
+            expiryNanos == Long.MAX_VALUE ? Long.MIN_VALUE : nowNanos - expiryNanos,
+            horizons.getExpiredUntilNanos(revision, nowNanos));
   }
 
   /** Continues the scan for entries that had expired at {@code nowNanos}, and counts them. */
@@ -109,14 +114,10 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     if (expiryNanos == Long.MAX_VALUE) {
       return;
     }
-    StateTable table = openHorizonTable(state);
-    int address = table.findAddress(HORIZON_KEY);
-    if (address == StateTable.ABSENT || table.getTimeNanos(address) < nowNanos - expiryNanos) {
-      ByteWriter horizon = new ByteWriter(2 * Long.BYTES);
-      horizon.writeLong(openRevision);
-      horizon.writeLong(expiryNanos);
-      table.putEntry(address, HORIZON_KEY, nowNanos - expiryNanos, horizon);
-    }
+    ExpiryHorizons.addHorizon(
+        openHorizonTable(state),
+        new ExpiryHorizons.Horizon(openRevision, expiryNanos, nowNanos - expiryNanos),
+        state.oldestPendingNanos());
   }
 
   String getTableName(long stateId) {

@@ -16,6 +16,7 @@ import dev.penstock.operator.state.TableLookup;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Updates per-key variables, and appends their new values as hidden columns. Each key is read and
@@ -89,7 +90,7 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
     private final Vector oldValues;
     private final Evaluation update;
     private final long nowNanos;
-    private final long expiredUntilNanos;
+    private final LongUnaryOperator expiry;
 
     VariableBatch(
         StateVariable variable,
@@ -107,10 +108,7 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
       oldValues = allOldValues.get(index);
       update = new Evaluation(variable.update(), input.batch(), allOldValues);
       nowNanos = input.getLatestIngestTimeNanos();
-      expiredUntilNanos =
-          variable
-              .declaration()
-              .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
+      expiry = variable.declaration().readExpiry(attempt.getState(), input.origin().revision());
     }
 
     void loadValue(int row, int group, int previousRow) {
@@ -119,7 +117,9 @@ record StateStep(Schema outputSchema, List<StateVariable> variables) implements 
         return;
       }
       int address = lookup.getAddress(group);
-      if (address != StateTable.ABSENT && table.getTimeNanos(address) > expiredUntilNanos) {
+      if (address != StateTable.ABSENT
+          && table.getTimeNanos(address)
+              > expiry.applyAsLong(StateDeclaration.getReadNanos(input, row))) {
         byte[] value = table.readValue(address);
         // A null that an earlier definition stored is not a value of a required variable.
         if (value[0] != 0 || variable.field().optional()) {

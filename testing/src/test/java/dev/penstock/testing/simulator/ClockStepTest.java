@@ -86,6 +86,20 @@ final class ClockStepTest {
     assertThat(listValues("recordCount")).containsExactly(2L, 2L);
   }
 
+  @Test
+  void keepsAnActiveSessionWholeBehindASortOfSeveralPartitions() {
+    startGraph("S", 3, "a", SESSION);
+    for (long second = 0; second < 20; second++) {
+      if (second % 5 == 4) {
+        stepClocks("all");
+      }
+      cluster.appendTimes("p.a", second);
+      runFor(1);
+    }
+
+    expectFailure("flows10-6", () -> assertThat(listValues("recordCount")).isEmpty());
+  }
+
   /** The sort has deferred the key {@code other} to a time inside the step. */
   @Test
   void passesAStepOnThroughASortWithADueKey() {

@@ -1,15 +1,18 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
+import dev.penstock.core.data.Batch;
 import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanSummary;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +115,153 @@ final class PausedInputTest {
     assertThat(valuesDuringPause).hasSize(field.equals("key") ? 1 : 0);
     assertThat(awaitValues("own")).isEqualTo(valuesDuringPause);
     assertThat(awaitValues("shared")).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void keepsStateExpiredForABacklogThatSeveralBarriersFollow(
+      int partitionCount, boolean failsOver) {
+    String steps =
+        "{'state': {'n': {'initial': 0, 'update': 'state.n + 1', 'expireAfter': '%s'}}},"
+            + " {'set': {'n': 'state.n * %d'}}";
+    startGraph(partitionCount, "", steps.formatted("3s", 1));
+    appendKeys("p.lagging", "shared");
+    assertThat(awaitValues("shared")).containsExactly(1L);
+    cluster.setPaused("p.clean", true);
+
+    applyChange(createJunction("state", INPUTS, steps.formatted("15s", 10)));
+    appendKeys("p.lagging", "shared");
+    for (int factor : List.of(100, 1000)) {
+      cluster.simulation.runFor(Duration.ofSeconds(16));
+      applyChange(createJunction("state", INPUTS, steps.formatted("15s", factor)));
+    }
+    appendKeys("p.healthy", "own");
+    assertThat(awaitValues("own")).containsExactly(1000L);
+    failOver(failsOver);
+    cluster.setPaused("p.clean", false);
+
+    assertThat(awaitValues("shared")).containsExactly(1L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheStateOfKeysWhoseRowsASortHoldsDuringAPause(boolean hasSeparateSort) {
+    countRowsThroughPause(hasSeparateSort, hasSeparateSort ? 40 : 15);
+
+    assertThat(awaitValues("k")).hasSize(60);
+  }
+
+  @Test
+  void evictsNoStateOfKeysWhoseRowsItsOwnSortHolds() {
+    countRowsThroughPause(false, 40);
+
+    expectFailure("flows10-3", () -> assertThat(awaitValues("k")).hasSize(60));
+  }
+
+  private void countRowsThroughPause(boolean hasSeparateSort, long pauseSeconds) {
+    String sort = "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '3s'}}";
+    String counter = COUNTER.formatted(1).replace("'initial'", "'expireAfter': '12s', 'initial'");
+    applyChange(
+        createIngestor("healthy", 1),
+        createIngestor("lagging", 1),
+        createJunction("clean", "'lagging'", ""),
+        createJunction("sorted", INPUTS, hasSeparateSort ? sort : sort + ", " + counter),
+        createJunction("state", "'sorted'", hasSeparateSort ? counter : ""),
+        SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
+    for (long second = 0; second < 60; second++) {
+      if (second == 10 || second == 10 + pauseSeconds) {
+        cluster.setPaused("p.clean", second == 10);
+      }
+      cluster.appendTimes("p.healthy", second);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
+  void makesNoHeldRowLateAtABarrierThatFollowsAPause() {
+    String sort = "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '%s'}}";
+    applyChange(
+        createIngestor("healthy", 1),
+        createIngestor("lagging", 1),
+        createJunction("clean", "'lagging'", ""),
+        createJunction(
+            "sorted",
+            INPUTS,
+            sort.formatted("3s', 'maxHoldTime': '5s") + ", {'set': {'feeder': 1}}"),
+        createNode("p.spread", "data-3", "'kind': 'relay', 'key': 'feeder', 'inputs': ['sorted']"),
+        createJunction("state", "'spread'", sort.formatted("12s") + ", " + COUNTER.formatted(1)),
+        SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
+    for (long second = 0; second < 45; second++) {
+      if (second == 8 || second == 37) {
+        cluster.setPaused("p.clean", second == 8);
+      } else if (second == 33) {
+        applyChange(SequencedCluster.createEmitter("p.out", "data-4", "state", 2));
+      }
+      cluster.appendTimes("p.healthy", second);
+      cluster.submitBatch(
+          cluster.getNode("p.lagging"),
+          Batch.fromRows(
+              ScriptedCluster.SCHEMA, List.of(List.of("other", TimeUnit.SECONDS.toNanos(second)))));
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(awaitValues("k")).hasSize(45);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1h", "2, 1h", "1, 3s"})
+  void keepsStateExpiredForAnInputThatIsConnectedDuringThePause(int partitionCount, String expiry) {
+    String steps =
+        "{'state': {'n': {'initial': 0, 'update': 'state.n + 1', 'expireAfter': '%s'}}},"
+            + " {'set': {'n': 'state.n * %d'}}";
+    applyChange(
+        createIngestor("lagging", partitionCount),
+        createJunction("clean", "'lagging'", ""),
+        createJunction("state", "'clean'", steps.formatted("3s", 1)),
+        SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
+    appendKeys("p.lagging", "own");
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    createBacklog();
+    assertThat(awaitValues("own")).containsExactly(1L);
+
+    applyChange(
+        createIngestor("healthy", 1), createJunction("state", INPUTS, steps.formatted(expiry, 10)));
+    appendKeys("p.healthy", "own");
+    assertThat(awaitValues("own")).hasSize(expiry.equals("3s") ? 2 : 1);
+    cluster.setPaused("p.clean", false);
+
+    assertThat(awaitValues("own")).containsExactly(1L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void keepsTheSessionOfASharedKeyWholeThroughAPause(String pausedName) {
+    List<String> names = List.of("a", "b", "c");
+    for (String name : names) {
+      applyChange(createIngestor(name, 1), createJunction(name + "Feed", "'" + name + "'", ""));
+    }
+    applyChange(
+        createJunction(
+            "sorted",
+            "'aFeed', 'bFeed', 'cFeed'",
+            "{'sort': {'time': 'time', 'lateness': '9s', 'idleTimeout': '6s'}}"),
+        createJunction(
+            "state",
+            "'sorted'",
+            "{'window': {'time': 'time', 'gap': '10s', 'idleTimeout': '15s'}}"),
+        SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
+    for (long second = 0; second < 45; second++) {
+      if (second == 8 || second == 35) {
+        cluster.setPaused("p." + pausedName + "Feed", second == 8);
+      }
+      for (String name : names) {
+        cluster.appendTimes("p." + name, 3 * second + names.indexOf(name));
+      }
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    expectFailure("flows10-5", () -> assertThat(cluster.getOutputs()).isEmpty());
   }
 
   @Test
