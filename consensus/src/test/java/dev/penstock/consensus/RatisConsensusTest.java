@@ -441,9 +441,15 @@ class RatisConsensusTest {
     List<Path> obstacles = new ArrayList<>();
     for (String name : members.keySet()) {
       obstacles.add(Files.createDirectories(root.resolve(name + ".space-probe/child")));
-      Files.write(getGroupDirectory(name).resolve("current/raft-meta"), new byte[0]);
     }
-    waitUntil(() -> members.values().stream().noneMatch(member -> member.consensus.isCaughtUp()));
+    // An election after the first member has left rewrites the file, which a full disk would
+    // prevent.
+    waitUntil(() -> {
+      for (String name : members.keySet()) {
+        Files.write(getGroupDirectory(name).resolve("current/raft-meta"), new byte[0]);
+      }
+      return members.values().stream().noneMatch(member -> member.consensus.isCaughtUp());
+    });
     waitUntil(() -> members.values().stream().allMatch(member -> member.leader == null));
 
     for (Path obstacle : obstacles) {

@@ -27,16 +27,21 @@ record LiveDropCheck(ControlClient control, Inspector inspector, Job.WatchChange
     CompletableFuture<?> checks = CompletableFuture.allOf();
     for (Map.Entry<String, Counts> entry : sampledCountsByNodeId.entrySet()) {
       Counts sampled = entry.getValue();
-      double sampledShare = (double) sampled.outputCount() / Math.max(1, sampled.inputCount());
       checks =
           checks.thenCombine(
               RejectionCheck.readTasks(control, inspector, entry.getKey()),
               (_, tasks) -> {
                 Counts live = sumCounts(tasks, entry.getKey());
+                // Samples without an output show nothing, so the live share before the change
+                // counts.
+                Counts reference =
+                    sampled.outputCount() > 0 ? sampled : sumEarlierCounts(tasks, entry.getKey());
+                double share =
+                    (double) reference.outputCount() / Math.max(1, reference.inputCount());
                 sums.addCounts(
                     NodeKind.EMITTER,
                     entry.getKey(),
-                    (long) (sampledShare * live.inputCount()),
+                    (long) (share * live.inputCount()),
                     live.outputCount());
                 return sums;
               });
@@ -45,6 +50,14 @@ record LiveDropCheck(ControlClient control, Inspector inspector, Job.WatchChange
         sums.describeDrops(job.maxOutputDrop(), false).values().stream()
             .map(drop -> new Finding(drop, AMBIGUITY))
             .toList());
+  }
+
+  private Counts sumEarlierCounts(List<Inspector.TaskStatus> tasks, String nodeId) {
+    Counts later = sumCounts(tasks, nodeId);
+    return tasks.stream()
+        .filter(task -> task.nodeId().equals(nodeId))
+        .map(task -> new Counts(task.inputCount(), task.outputCount()))
+        .reduce(new Counts(-later.inputCount(), -later.outputCount()), Counts::add);
   }
 
   /** Sums the records of the guarded revision and of later ones. */

@@ -29,7 +29,16 @@ final class StateDependencies {
    * and its result there. The list is empty if neither depends on state.
    */
   static List<JsonNode> listDecidingSteps(List<FlowNode> nodes, FlowNode node, int index) {
-    List<JsonNode> steps = new ArrayList<>(listSteps(node).stream().limit(index + 1L).toList());
+    return listDecidingSteps(nodes, node, index, 0);
+  }
+
+  /** The steps of {@code node} before {@code firstKeptIndex} are pruned like those upstream. */
+  private static List<JsonNode> listDecidingSteps(
+      List<FlowNode> nodes, FlowNode node, int index, int firstKeptIndex) {
+    List<JsonNode> own = listSteps(node);
+    List<JsonNode> steps =
+        new ArrayList<>(own.stream().limit(index + 1L).skip(firstKeptIndex).toList());
+    List<JsonNode> earlier = new ArrayList<>(own.subList(0, firstKeptIndex).reversed());
     Set<String> readWords = new HashSet<>();
     steps.forEach(step -> readWords.addAll(listWords(step.toString())));
     Set<String> signatures = new HashSet<>();
@@ -37,15 +46,16 @@ final class StateDependencies {
     for (FlowNode upstream : nodes.reversed()) {
       if (signatures.contains(upstream.signature())) {
         upstream.inputs().forEach(input -> signatures.add(input.signature()));
-        for (JsonNode step : listSteps(upstream).reversed()) {
-          if (step.get("set") instanceof ObjectNode fields && index != ALL_STEPS) {
-            fields.properties().removeIf(field -> !isRead(field.getKey(), readWords));
-          }
-          if (!step.has("drop") && !(step.has("set") && step.path("set").isEmpty())) {
-            steps.addFirst(step);
-            readWords.addAll(listWords(step.toString()));
-          }
-        }
+        earlier.addAll(listSteps(upstream).reversed());
+      }
+    }
+    for (JsonNode step : earlier) {
+      if (step.get("set") instanceof ObjectNode fields && index != ALL_STEPS) {
+        fields.properties().removeIf(field -> !isRead(field.getKey(), readWords));
+      }
+      if (!step.has("drop") && !(step.has("set") && step.path("set").isEmpty())) {
+        steps.addFirst(step);
+        readWords.addAll(listWords(step.toString()));
       }
     }
     boolean dependsOnState =
@@ -58,7 +68,7 @@ final class StateDependencies {
   /** Returns {@link #listDecidingSteps} for the last {@code filter} of {@code node}, if any. */
   static List<JsonNode> listFilterSteps(List<FlowNode> nodes, FlowNode node) {
     int index = listSteps(node).stream().map(step -> step.has("filter")).toList().lastIndexOf(true);
-    return index < 0 ? List.of() : listDecidingSteps(nodes, node, index);
+    return index < 0 ? List.of() : listDecidingSteps(nodes, node, index, index);
   }
 
   /** Returns whether a value from state reaches the last step, or one that selects records. */

@@ -16,6 +16,7 @@ import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.Schema;
+import dev.penstock.testing.KnownBugs;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
@@ -183,6 +184,22 @@ class PostgresUpsertTest {
 
     assertThat(readRows("was_shared WHERE version = 9")).isEqualTo("1-9 10");
     sink.close();
+  }
+
+  /** A third emitter lacks {@code wh}, but the writer of the row has it. */
+  @Test
+  void keepsTheNewerValueOfAFieldThatTwoOfThreeEmittersHave() throws Exception {
+    openSink("overlap", "meter").close();
+    ObjectNode definition = defineEmitter("overlap", "meter").get("sink").asObject();
+    definition.putObject(SinkConnection.UNSHARED_FIELDS_PROPERTY).put("wh", true);
+    SinkConnection sink = registry.openSink("out", definition);
+    deliverRecords(sink, createRecords(9, "", 230, 1), false);
+
+    deliverRecords(sink, createRecords(3, "/p.lows", 190, 1), false);
+
+    String rows = readRows("overlap");
+    sink.close();
+    KnownBugs.expectFailure("guards10-1", () -> assertThat(rows).isEqualTo("1-9 230"));
   }
 
   @Test

@@ -409,6 +409,50 @@ class GuardTest {
     assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
   }
 
+  /** On temporary state, neither threshold lets a record pass. */
+  @ParameterizedTest
+  @CsvSource({"1, 500000, FAILED", "2, 6000, PASSED"})
+  void judgesAThresholdAboveTheTemporaryStateByLiveCounts(
+      int note, int threshold, Guard.State expectedState) {
+    String steps = COUNT + ", {'set': {'note': '%d'}}, {'filter': 'state.count > %d'}";
+    createChain(steps.formatted(1, 6000));
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+
+    Guard guard =
+        appendAndWait(applyGuarded("5s", createChainNode(0, steps.formatted(note, threshold))));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void passesAnUnreadEditBeforeAFilterOnLongLivedState() {
+    String steps = COUNT + ", {'set': {'note': '%d'}}, {'filter': 'state.count < 10000'}";
+    createChain(steps.formatted(1));
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+
+    Guard guard = appendAndWait(applyGuarded("5s", createChainNode(0, steps.formatted(2))));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  @Test
+  void revertsNoFilterThatOnlyTemporaryStateFails() {
+    createChain(COUNT);
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+
+    Guard guard =
+        appendAndWait(
+            applyGuarded("5s", createChainNode(0, COUNT + ", {'filter': 'state.count > 10000'}")));
+
+    expectFailure("guards10-5", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.REVERTED));
+  }
+
   @Test
   void passesAnEditedFilterOnStateThatKeepsItsRecords() {
     createChain(COUNT, "{'filter': 'value < 50'}");
