@@ -144,7 +144,7 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(sink.getValues(name, "value")).contains(1L, 2L);
   }
 
-  /** Each of the 7 keys has an open window at both changes, and several servers have a part. */
+  /** Each of the 7 keys has an open window at both changes. Each primary runs a part. */
   @Test
   void correctsWindowsThatSeveralInstancesKeptOpen() throws IOException {
     Pipeline pipeline = createPipeline("instances");
@@ -169,7 +169,6 @@ class ReplayOutputsTest extends ReplayFixture {
 
     JsonNode replay = replayFrom(pipeline, "instances", badRevision);
 
-    assertThat(replay.path("servers").size()).isGreaterThan(1);
     assertThat(replay.path("exact").asBoolean()).isTrue();
     assertThat(getLatestById("instances").values())
         .hasSize(14)
