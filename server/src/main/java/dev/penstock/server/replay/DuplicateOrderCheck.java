@@ -119,15 +119,33 @@ final class DuplicateOrderCheck {
             .toList());
     long withinNanos =
         WarmUpPlanner.computeHorizonNanos(context, List.of(node), "deduplicate"::equals);
-    Map<String, Function<Records, @Nullable KeyIndex>> readers =
-        context.junctions.apply(node).getKeyReaders(node.stateId());
-    for (String tableName : readers.keySet()) {
-      if (tableName.split("/", 2)[1].startsWith("deduplicate")) {
-        Function<Records, @Nullable KeyIndex> reader = readers.get(tableName);
-        comparisons.add(
-            new Comparison(node.nodeId(), inputKeys, reader, withinNanos, new LinkedHashMap<>()));
-      }
+    for (Function<Records, @Nullable KeyIndex> reader : listValueReaders(context, node)) {
+      comparisons.add(
+          new Comparison(node.nodeId(), inputKeys, reader, withinNanos, new LinkedHashMap<>()));
     }
+  }
+
+  /**
+   * Returns, for each {@code deduplicate} of {@code node}, what reads its fields from the
+   * junction's input.
+   */
+  static List<Function<Records, @Nullable KeyIndex>> listValueReaders(
+      ReplayContext context, FlowNode node) {
+    List<Function<Records, @Nullable KeyIndex>> readers = new ArrayList<>();
+    context
+        .junctions
+        .apply(node)
+        .getKeyReaders(node.stateId())
+        .forEach((tableName, reader) -> {
+          if (tableName.split("/", 2)[1].startsWith("deduplicate")) {
+            readers.add(reader);
+          }
+        });
+    return readers;
+  }
+
+  static long hashValues(KeyIndex values, int row) {
+    return Hashing.farmHashFingerprint64().hashBytes(values.copyKey(values.getGroup(row))).asLong();
   }
 
   boolean hasComparisons() {
@@ -154,8 +172,7 @@ final class DuplicateOrderCheck {
     KeyIndex values = comparison.valueReader.apply(records);
     boolean isUnordered = values == null && hasPartitions;
     for (int row = 0; values != null && !isUnordered && row < records.getRowCount(); row++) {
-      long valueHash =
-          Hashing.farmHashFingerprint64().hashBytes(values.copyKey(values.getGroup(row))).asLong();
+      long valueHash = hashValues(values, row);
       Occurrence current =
           new Occurrence(
               IdleKeyCheck.hashKey(records, row), records.origin().partitionId(), nowNanos);

@@ -4,21 +4,27 @@ import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.Durations;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * Finds a row that reaches state behind a {@code window} or {@code sort} so close to its key's
- * {@code expireAfter} that the exact time of its emission decides. Confined to one thread.
+ * {@code expireAfter}, or to the {@code within} of an equal row, that the exact time of its
+ * emission decides. Confined to one thread.
  */
 final class ExpiryCheck {
   /** The ingest times of the inputs, or of the outputs, of one junction. */
@@ -28,7 +34,17 @@ final class ExpiryCheck {
     final List<FlowNode> holders;
     final List<Long> expiryNanos;
     final long toleranceNanos;
-    final Map<Long, Long> lastNanosByKeyHash = new HashMap<>();
+    final String property;
+
+    /**
+     * For a {@code deduplicate}, reads the compared values, which replace the key unless the
+     * junction computes one.
+     */
+    final @Nullable Function<Records, @Nullable KeyIndex> valueReader;
+
+    /** In the order of the times. */
+    final SequencedMap<Long, Long> lastNanosByKeyHash = new LinkedHashMap<>();
+
     boolean isNearExpiry;
 
     /** For a key whose last row a change has released, how much earlier its live time can be. */
@@ -36,12 +52,27 @@ final class ExpiryCheck {
 
     boolean dependsOnRelease;
 
-    Arrivals(FlowNode node, Set<Long> nodeKeys, IdleRowEmitter idleRows) {
+    Arrivals(
+        FlowNode node,
+        Set<Long> nodeKeys,
+        IdleRowEmitter idleRows,
+        @Nullable Function<Records, @Nullable KeyIndex> valueReader) {
       this.node = node;
+      this.valueReader = valueReader;
+      property = valueReader == null ? "expireAfter" : "within";
       this.nodeKeys = nodeKeys;
       holders = idleRows.listHoldersBefore(node);
-      expiryNanos = listDurationNanos(node, "expireAfter");
+      expiryNanos = listDurationNanos(node, property);
       toleranceNanos = idleRows.getToleranceNanos(node);
+    }
+
+    /** Removes the values that are certainly no duplicates at {@code nowNanos}. */
+    void evictValues(long nowNanos) {
+      long endNanos = nowNanos - toleranceNanos - Collections.max(expiryNanos);
+      while (!lastNanosByKeyHash.isEmpty()
+          && lastNanosByKeyHash.firstEntry().getValue() < endNanos) {
+        advanceNanosByKeyHash.remove(lastNanosByKeyHash.pollFirstEntry().getKey());
+      }
     }
   }
 
@@ -58,9 +89,17 @@ final class ExpiryCheck {
     for (FlowNode node : context.listStatefulNodes()) {
       if (!listDurationNanos(node, "expireAfter").isEmpty()
           && !idleRows.listHoldersBefore(node).isEmpty()) {
-        junctionArrivals.add(new Arrivals(node, Set.of(node.nodeKey()), idleRows));
+        junctionArrivals.add(new Arrivals(node, Set.of(node.nodeKey()), idleRows, null));
         if (!node.holdsRows()) {
-          junctionArrivals.add(new Arrivals(node, findInputKeys(node), idleRows));
+          junctionArrivals.add(new Arrivals(node, findInputKeys(node), idleRows, null));
+        }
+      }
+      if (!node.holdsRows()
+          && !listDurationNanos(node, "within").isEmpty()
+          && !idleRows.listHoldersBefore(node).isEmpty()) {
+        for (Function<Records, @Nullable KeyIndex> reader :
+            DuplicateOrderCheck.listValueReaders(context, node)) {
+          junctionArrivals.add(new Arrivals(node, findInputKeys(node), idleRows, reader));
         }
       }
     }
@@ -119,13 +158,25 @@ final class ExpiryCheck {
         continue;
       }
       long nowNanos = records.getLatestIngestTimeNanos();
+      KeyIndex values = null;
+      if (arrivals.valueReader != null && records.getRowCount() > 0) {
+        values = arrivals.valueReader.apply(records);
+        arrivals.evictValues(nowNanos - advanceNanos);
+      }
       for (int row = 0; row < records.getRowCount(); row++) {
-        long keyHash = IdleKeyCheck.hashKey(records, row);
-        Long lastNanos = arrivals.lastNanosByKeyHash.put(keyHash, nowNanos);
-        long lastAdvanceNanos =
-            Objects.requireNonNullElse(arrivals.advanceNanosByKeyHash.remove(keyHash), 0L);
-        if (advanceNanos > 0) {
-          arrivals.advanceNanosByKeyHash.put(keyHash, advanceNanos);
+        long keyHash =
+            values == null
+                ? IdleKeyCheck.hashKey(records, row)
+                : DuplicateOrderCheck.hashValues(values, row);
+        Long lastNanos = arrivals.lastNanosByKeyHash.get(keyHash);
+        long lastAdvanceNanos = arrivals.advanceNanosByKeyHash.getOrDefault(keyHash, 0L);
+        // A dropped duplicate does not extend the duration.
+        if (values == null
+            || lastNanos == null
+            || nowNanos - lastNanos >= Collections.min(arrivals.expiryNanos)) {
+          arrivals.lastNanosByKeyHash.putLast(keyHash, nowNanos);
+          arrivals.advanceNanosByKeyHash.compute(
+              keyHash, (_, _) -> advanceNanos > 0 ? advanceNanos : null);
         }
         if (lastNanos != null) {
           for (long expiryNanos : arrivals.expiryNanos) {
@@ -155,15 +206,16 @@ final class ExpiryCheck {
     for (Arrivals arrivals : junctionArrivals) {
       if (arrivals.dependsOnRelease) {
         context.reportGap(
-            "A change released a row to %s, and its exact time, which no log stores, decides whether the key's expireAfter had passed"
-                .formatted(arrivals.node.nodeId()));
+            "A change released a row to %s, and its exact time, which no log stores, decides whether the key's %s had passed"
+                .formatted(arrivals.node.nodeId(), arrivals.property));
       }
       if (arrivals.isNearExpiry && arrivals.holders.stream().anyMatch(isTimed)) {
         context.reportGap(
-            "A row reached %s within toleranceMillis=%d of its key's expireAfter, and the exact time at which %s emitted it is unknown"
+            "A row reached %s within toleranceMillis=%d of its key's %s, and the exact time at which %s emitted it is unknown"
                 .formatted(
                     arrivals.node.nodeId(),
                     TimeUnit.NANOSECONDS.toMillis(arrivals.toleranceNanos),
+                    arrivals.property,
                     arrivals.holders.getLast().nodeId()));
       }
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -28,11 +29,17 @@ final class KeptWindowCheck {
   private final IdleRowEmitter idleRows;
   private final StateHistory history;
   private final List<ReplayCursor.Range> ranges;
+  private final BooleanSupplier hasReachedRange;
   private final Set<Long> waitingKeys;
   private final Set<Long> readPartitionIds = new HashSet<>();
   private final IdentityHashMap<Boundary, List<KeptWindows>> reportsByBoundary =
       new IdentityHashMap<>();
   private long firstEntryNanos = Long.MAX_VALUE;
+
+  /** The argument of the last {@link #limitProgress}, and whether that preceded the range. */
+  private long limitedRevision;
+
+  private boolean hasWarmUpLimits;
 
   /** Whether the first entry of a partition follows records that the state may have. */
   private boolean omitsRecords;
@@ -42,7 +49,9 @@ final class KeptWindowCheck {
       ScratchJunctions scratch,
       IdleRowEmitter idleRows,
       StateHistory history,
-      List<ReplayCursor.Range> ranges) {
+      List<ReplayCursor.Range> ranges,
+      BooleanSupplier hasReachedRange) {
+    this.hasReachedRange = hasReachedRange;
     this.ranges = ranges;
     this.context = context;
     this.scratch = scratch;
@@ -52,6 +61,9 @@ final class KeptWindowCheck {
   }
 
   void passEntry(LogReader.Entry entry) {
+    if (hasWarmUpLimits && hasReachedRange.getAsBoolean()) {
+      limitProgress(limitedRevision);
+    }
     if (readPartitionIds.add(entry.getOrigin().partitionId())) {
       firstEntryNanos = Math.min(firstEntryNanos, entry.getOrigin().ingestTimeNanos());
       omitsRecords |=
@@ -60,18 +72,23 @@ final class KeptWindowCheck {
   }
 
   /**
-   * Lets no window leave before its next barrier if it still waited there in the live junction.
-   * Call it at the start with 0, and after the last boundary of each {@code revision}.
+   * Lets no window leave in the warm-up if it still waited in the live junction at the next edit of
+   * its later steps, which can be in the range. Call it at the start with 0, and after the last
+   * boundary of each {@code revision}.
    */
   void limitProgress(long revision) {
+    limitedRevision = revision;
+    hasWarmUpLimits = !hasReachedRange.getAsBoolean();
     for (long nodeKey : waitingKeys) {
       scratch.setProgressLimit(
           nodeKey,
           history.getBoundaries().stream()
               .filter(next -> next.revision() > revision && next.node().nodeKey() == nodeKey)
+              .takeWhile(next -> next.stream() == null || isKept(next))
+              .filter(
+                  next -> isKept(next) && (editsLaterSteps(next) || resetsState(next.revision())))
               .findFirst()
-              .filter(next -> next.precedesRange(context.request) && isKept(next))
-              .filter(next -> editsLaterSteps(next) || resetsState(next.revision()))
+              .filter(next -> hasWarmUpLimits || next.precedesRange(context.request))
               .stream()
               .flatMap(next ->
                   readReports(next).stream()

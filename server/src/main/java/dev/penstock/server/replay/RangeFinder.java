@@ -40,16 +40,18 @@ final class RangeFinder {
     return ranges;
   }
 
-  /** Returns {@link #findRanges}, and then what follows each partition's range if it has an end. */
+  /**
+   * Returns {@link #findRanges}, and then what follows each partition's range if it has an end,
+   * even if that is empty.
+   */
   List<Range> findStatelessRanges() {
     if (!findRanges().isEmpty() && LaterCorrections.isNeeded(context)) {
       for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
         LogReader reader = context.createReader(partition.partition());
         Inspector.EntryPage bounds = reader.readBounds();
         LogReader.Entry end = reader.searchEntry(bounds, request::hasEnded);
-        if (end != null) {
-          ranges.add(new Range(partition.getId(), end.getOffset(), bounds.endOffset(), 0, 0));
-        }
+        long offset = end == null ? bounds.endOffset() : end.getOffset();
+        ranges.add(new Range(partition.getId(), offset, bounds.endOffset(), 0, 0));
       }
     }
     return ranges;

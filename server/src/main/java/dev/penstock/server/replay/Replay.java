@@ -110,7 +110,9 @@ public final class Replay {
   private @Nullable Range replayRange(Range range) {
     RangeReader reader = new RangeReader(context, range, Integer.MAX_VALUE);
     LogReader.Entry first = reader.peekEntry();
-    if (first == null || !context.request.hasEnded(first.getOrigin())) {
+    if (first == null
+        ? !LaterCorrections.isNeeded(context)
+        : !context.request.hasEnded(first.getOrigin())) {
       table.addPartition(range.partitionId(), reader::readEndNumber);
       return readRange(range, reader, this::isStepOver, this::deliverRecords);
     }

@@ -19,6 +19,9 @@ final class SortOrderCheck {
   /** Whether a record from before the range can affect an output in it. */
   private final boolean hasLaterState;
 
+  /** The records from this revision on affect no output of the replay. */
+  private final long endRevision;
+
   SortOrderCheck(ReplayContext context) {
     this.context = context;
     Set<Long> waitingKeys = ScratchJunctions.findWaitingKeys(context.flows.flows());
@@ -30,6 +33,10 @@ final class SortOrderCheck {
         context.listStatefulNodes().stream()
             .dropWhile(node -> !waitingSorts.contains(node))
             .anyMatch(node -> node.getLogic().hasLaterState() || !waitingSorts.contains(node));
+    endRevision =
+        hasLaterState || LaterCorrections.isNeeded(context)
+            ? Long.MAX_VALUE
+            : context.request.beforeRevision();
   }
 
   void checkOutputs(Map<Long, Junction.Output> outputs, boolean hasReachedRange) {
@@ -38,7 +45,8 @@ final class SortOrderCheck {
       if (output != null
           && (hasReachedRange || hasLaterState)
           && output.failures().stream()
-              .anyMatch(failure -> failure.error().contains(TOO_OLD_ERROR))) {
+              .anyMatch(failure ->
+                  failure.error().contains(TOO_OLD_ERROR) && failure.revision() < endRevision)) {
         context.reportGap(
             "A record is too old for the sort of %s in the replay. The live junction accepted it if another input or partition was behind, which no log stores"
                 .formatted(sort.nodeId()));

@@ -103,6 +103,11 @@ final class StatefulReplay implements AutoCloseable {
   /** The entries and boundaries passed. */
   private long stepCount;
 
+  /**
+   * The steps before {@link #extendForCorrections}. A successor can order the later ones otherwise.
+   */
+  private long plannedStepCount = Long.MAX_VALUE;
+
   private long recordCount;
   private long warmUpCount;
   private long lastRequestedNanos;
@@ -157,7 +162,8 @@ final class StatefulReplay implements AutoCloseable {
             this::addIntervals);
     IdleRowEmitter idleRows = new IdleRowEmitter(context, scratch, history, () -> hasReachedRange);
     List<ReplayCursor.Range> ranges = ReplayCursor.parse(part.next()).ranges();
-    keptWindows = new KeptWindowCheck(context, scratch, idleRows, history, ranges);
+    keptWindows =
+        new KeptWindowCheck(context, scratch, idleRows, history, ranges, () -> hasReachedRange);
     keptWindows.limitProgress(0);
     expiries = pass == Pass.VERIFY ? new ExpiryCheck(context, idleRows) : null;
     idleKeys =
@@ -227,7 +233,7 @@ final class StatefulReplay implements AutoCloseable {
   /** Evaluates for about a second. Returns false once nothing remains. */
   boolean runStep() {
     long startNanos = runtime.getMonotonicNanos();
-    while (passNext() || finishCounting()) {
+    while (passNext() || finishCounting() || extendForCorrections()) {
       if (runtime.getMonotonicNanos() - startNanos >= Replay.STEP_NANOS) {
         checkMemory();
         return true;
@@ -322,7 +328,7 @@ final class StatefulReplay implements AutoCloseable {
   long flushOutputs() {
 
     pacer.flushRecords();
-    return Math.max(stepCount, skippedStepCount);
+    return Math.max(Math.min(stepCount, plannedStepCount), skippedStepCount);
   }
 
   /** Adds the records that have been committed since the ranges were planned or last extended. */
@@ -364,6 +370,22 @@ final class StatefulReplay implements AutoCloseable {
     if (staleIntervals != null) {
       staleIntervals.close();
     }
+  }
+
+  /**
+   * A live correction can precede the replayed output until the sink has that. Returns true once.
+   */
+  private boolean extendForCorrections() {
+    if (pass != Pass.DELIVER
+        || laterCorrections == null
+        || request.installState()
+        || plannedStepCount != Long.MAX_VALUE) {
+      return false;
+    }
+    pacer.flushRecords();
+    plannedStepCount = stepCount;
+    extendRanges();
+    return true;
   }
 
   /** Runs one step of counting the versions that no entry of the replay emits. */

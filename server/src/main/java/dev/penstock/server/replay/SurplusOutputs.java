@@ -2,7 +2,9 @@ package dev.penstock.server.replay;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.RepairEvent;
 import dev.penstock.control.api.ReplayRequest;
@@ -43,6 +45,11 @@ final class SurplusOutputs implements AutoCloseable {
 
   private final Map<List<Object>, Optional<FlowGraph>> flowsByPeriodAndIngestor = new HashMap<>();
 
+  /** Those of the former flows that have the id suffixes of their revisions. */
+  private final Set<FlowGraph> restoredFlows = Sets.newIdentityHashSet();
+
+  private boolean comparesSuffixes;
+
   /** The records being compared, or null. */
   private @Nullable Records inputs;
 
@@ -58,7 +65,10 @@ final class SurplusOutputs implements AutoCloseable {
   /** Whether the former outputs of {@link #inputs} were discarded. */
   private boolean isDiscarded;
 
-  /** The former outputs without a current one, each as its record's row and its key values. */
+  /**
+   * The former outputs without a current one, each as its record's row and its key values or id
+   * suffix.
+   */
   private final Multiset<List<@Nullable Object>> unmatchedKeys = LinkedHashMultiset.create();
 
   private SurplusOutputs(
@@ -139,6 +149,9 @@ final class SurplusOutputs implements AutoCloseable {
     PathHistory.Repair repair =
         Iterables.find(backlogRepairs, other -> other.event().containsRevision(revision), null);
     isDiscarded = repair != null && repair.event().kind() == RepairEvent.Kind.OUTPUTS_DISCARDED;
+    if (isDiscarded && !hasState) {
+      return;
+    }
     FlowGraph version =
         findVersion(flow, repair == null || isDiscarded ? revision : repair.revision());
     if (version != null && version.nodes().isEmpty()) {
@@ -149,6 +162,7 @@ final class SurplusOutputs implements AutoCloseable {
     if (!isFormer && !hasState) {
       return;
     }
+    comparesSuffixes = isFormer && restoredFlows.contains(version);
     inputs = records;
     balances = new int[records.getRowCount()];
     try {
@@ -214,10 +228,13 @@ final class SurplusOutputs implements AutoCloseable {
       if (sign > 0) {
         formerRows.set(inputRow);
       }
-      if (!hasKey) {
+      if (!hasKey && !(comparesSuffixes && keyNames.isEmpty())) {
         continue;
       }
       List<@Nullable Object> key = new ArrayList<>(List.of(inputRow));
+      if (keyNames.isEmpty()) {
+        key.add(output.records().getSuffix(row));
+      }
       for (int index : keyIndexes) {
         Object value = batch.getValue(row, index);
         key.add(value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
@@ -225,6 +242,7 @@ final class SurplusOutputs implements AutoCloseable {
       if (sign > 0) {
         unmatchedKeys.add(key);
       } else if (!unmatchedKeys.remove(key)
+          && hasKey
           && balances[inputRow] >= 0
           && !unmatchedKeys.isEmpty()) {
         table.markKeysMoved();
@@ -241,17 +259,38 @@ final class SurplusOutputs implements AutoCloseable {
         : flowsByPeriodAndIngestor
             .computeIfAbsent(
                 List.of(period.revision(), ingestorId),
-                _ -> Optional.ofNullable(planVersion(period.path(), ingestorId)))
+                _ -> Optional.ofNullable(planVersion(period, ingestorId)))
             .orElse(null);
   }
 
-  private @Nullable FlowGraph planVersion(PathDefinitions path, String ingestorId) {
+  private @Nullable FlowGraph planVersion(PathHistory.Period period, String ingestorId) {
+    PathDefinitions path = period.path();
+    PathDefinitions currentPath = history.getPeriods().getLast().path();
     JsonNode emitter = path.nodes().get(context.request.nodeId());
     boolean hasSameSink =
         emitter != null
             && Objects.equals(context.findDestination(emitter), context.getEmitter().destination());
-    return hasSameSink && !path.equals(history.getPeriods().getLast().path())
-        ? planner.planFlow(path, ingestorId)
-        : null;
+    FlowGraph planned =
+        hasSameSink && !path.equals(currentPath) ? planner.planFlow(path, ingestorId) : null;
+    if (planned == null
+        || planned.nodes().isEmpty()
+        || !selectInputs(path).equals(selectInputs(currentPath))) {
+      return planned;
+    }
+    // Only current nodes have the keys under which the history stores their suffixes.
+    FlowGraph restored =
+        new FlowGraph(
+            context
+                .readIds(planned)
+                .findSuffixes(
+                    planned.getIngestor().nodeKey(),
+                    Math.max(period.revision(), context.request.fromRevision())),
+            List.of());
+    restoredFlows.add(restored);
+    return restored;
+  }
+
+  private static Map<String, JsonNode> selectInputs(PathDefinitions path) {
+    return Maps.transformValues(path.nodes(), definition -> definition.path("inputs"));
   }
 }

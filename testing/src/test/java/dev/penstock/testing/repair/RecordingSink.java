@@ -69,6 +69,11 @@ public final class RecordingSink implements AutoCloseable {
     return getQueue(path).stream().distinct().toList();
   }
 
+  /** Returns every line, also a repeated one, in order of arrival. */
+  List<String> getAllLines(String path) {
+    return List.copyOf(getQueue(path));
+  }
+
   public List<Long> getValues(String path, String field) {
     return getRecords(path).stream().map(record -> record.path(field).asLong()).toList();
   }

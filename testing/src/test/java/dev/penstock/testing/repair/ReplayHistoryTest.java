@@ -621,6 +621,51 @@ class ReplayHistoryTest extends ReplayFixture {
   }
 
   @Test
+  void ignoresATooOldRecordFromAfterTheRange() throws IOException {
+    Graph graph = new Graph("oldAfterRange", SORT + ", {set: {total: value}}");
+    graph.stepInputs = "clean, other";
+    graph.sourceProperties = "partitions: 1, ";
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(multiplyValue(2));
+    graph.sendValues("source", 10);
+    String endRevision = graph.applySteps(PASS);
+    graph.sendValues("source", 1000);
+    graph.waitForFirstTotal();
+    graph.sendValues("source", 5);
+
+    graph.replayExactly(badRevision, "--before-revision", endRevision);
+  }
+
+  /** The window of the record 1 is complete before the range, and leaves under the bad price. */
+  @Test
+  void correctsAWindowThatWaitedFromBeforeTheRange() throws IOException {
+    Graph graph = new Graph("waitingEarlier", "{set: {total: value}}");
+    String nodes =
+        PRICED_WINDOW.replace("[clean]", "[clean, lagging]")
+            + "\n      lagging: {kind: junction, inputs: [other], steps: [{filter: 'true'}]}";
+    graph.stepInputs = "priced";
+    graph.sourceProperties = "partitions: 1, ";
+    graph.furtherNodes = nodes.formatted(multiplyValue(1));
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    graph.pipeline.runJson("pause", "waitingEarlier.lagging", "--yes");
+    graph.sendValues("source", 150);
+    String earlierRevision = new Graph("waitingUnrelated", TOTAL).applySteps(PASS);
+    graph.furtherNodes = nodes.formatted(multiplyValue(100));
+    graph.applySteps(PASS);
+    graph.pipeline.runJson("resume", "waitingEarlier.lagging", "--yes");
+    graph.waitForFirstTotal();
+    graph.furtherNodes = nodes.formatted(multiplyValue(1));
+    graph.applySteps(PASS);
+    graph.sendValues("source", 300);
+    waitUntil(() -> assertThat(getLatestById(graph.name)).hasSize(2));
+
+    graph.replayExactly(earlierRevision);
+
+    graph.assertTotals(1L, 150L);
+  }
+
+  @Test
   void refusesDuplicatesAmongTheWindowsOfASplit() throws IOException {
     Graph graph =
         new Graph("splitDuplicates", "{deduplicate: {fields: [windowStart], within: 1h}}");

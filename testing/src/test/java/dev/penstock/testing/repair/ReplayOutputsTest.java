@@ -119,7 +119,7 @@ class ReplayOutputsTest extends ReplayFixture {
   /** Returns the last value of {@code wh} for each key. */
   private Map<String, Long> readPoints(String path) {
     Map<String, Long> values = new HashMap<>();
-    for (String line : sink.getLines(path)) {
+    for (String line : sink.getAllLines(path)) {
       values.put(
           line.replaceAll(".*,key=(\\w+).*", "$1"),
           Long.parseLong(line.replaceAll(".*,wh=(\\d+).*", "$1")));
@@ -173,6 +173,53 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(getLatestById("instances").values())
         .hasSize(14)
         .allMatch(row -> row.path("price").asInt() == 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"otherCopy, copy == 1, 1", "sameCopy, copy <= 0, 0"})
+  void countsAnOutputWithAnotherIdSuffix(String name, String condition, int surplusCount)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String steps = "{explode: {values: '[value, value]', as: part, index: copy}}, {filter: %s}";
+    String badRevision = pipeline.applyGraph(steps.formatted(condition), name);
+    pipeline.sendValues(1, 1);
+    pipeline.applyGraph(steps.formatted("copy == 0"), name);
+
+    JsonNode replay = replayFrom(pipeline, name, badRevision);
+
+    assertThat(replay.path("surplusOutputs").asInt()).isEqualTo(surplusCount);
+    assertThat(getLatestById(name)).hasSize(1 + surplusCount);
+  }
+
+  /** The value 14 corrects 7, the last record of the range, once the replay has started. */
+  @ParameterizedTest
+  @CsvSource({"concurrentPoint, ''", "countedConcurrentPoint, '" + COUNT + "'"})
+  void keepsAnInfluxCorrectionThatArrivesDuringTheReplay(String name, String steps)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph = formatInfluxGraph(name, steps);
+    String badRevision = pipeline.applyText(graph.formatted(0));
+    pipeline.sendValues(1, 6);
+    pipeline.sendValues(7, 7);
+    String revertRevision = pipeline.applyText(graph.formatted(10));
+    String replayId =
+        replayFrom(
+                pipeline,
+                name,
+                badRevision,
+                "--before-revision",
+                revertRevision,
+                "--rate=2",
+                "--detach")
+            .path("id")
+            .asString();
+
+    pipeline.sendValues(14, 14);
+
+    waitUntil(() ->
+        assertThat(api.get("/v1/replays/" + replayId).path("state").asString()).isEqualTo("done"));
+    waitUntil(
+        () -> assertThat(readPoints(name)).containsEntry("k0", 140L).containsEntry("k6", 60L));
   }
 
   @Test

@@ -1,0 +1,13 @@
+# replay10-8: a replay from before the bad change left a waiting window wrong
+
+An independent test of the replay fixes started a replay one revision early. A window that had waited for another input kept the bad price, with `exact: true`.
+
+Cause: `KeptWindowCheck` held windows only for a barrier up to the start of the range, so this one left in the warm-up.
+
+Fix: The warm-up holds the windows that still waited at the next edit of their later steps, also if that is in the range. If a failover has lost that report, they still leave in the warm-up.
+
+Test: `ReplayHistoryTest.correctsAWindowThatWaitedFromBeforeTheRange`.
+
+Cost: Windows of other instances that left shortly before the range can be delivered again.
+
+Generator: The generators start each replay at the bad revision.
