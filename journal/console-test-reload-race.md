@@ -1,7 +1,6 @@
-# A console test's reload failed once on an overloaded machine
+# A console test failed now and then with an aborted navigation
 
-`confirmation.test.js` got `Page.reload: Not attached to an active page` at a load average of about 300.
+A run of CI failed in `openSession` with `net::ERR_ABORTED`. Two earlier repairs had only exchanged a reload and a second navigation.
 
-**Failed attempt.** A second `page.goto` in place of the reload failed two tests with `ERR_ABORTED`, and was undone.
-
-**Open.** The first load still has the former token, so the console probably changes its fragment during the next navigation. Clearing the session storage on a page without scripts should end that.
+The driver cleared the token while the console was running. By the code, its next poll then gets 401, and it reloads itself during the driver's own navigation. The driver now clears the storage on an empty page of the same origin.
+The race was not reproduced on purpose.

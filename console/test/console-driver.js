@@ -85,9 +85,11 @@ export async function startBrowser(origins, options = []) {
     signIn,
     /** Loads the console without any earlier state, and signs in. @param {string} url @param {string} token @param {string} fragment */
     async openSession(url, token, fragment) {
-      await page.goto(url);
+      // A running console reloads itself once its token is gone, which would abort the test's navigation.
+      await page.route(`${url}/empty`, (route) => route.fulfill({ contentType: "text/html" }), { times: 1 });
+      await page.goto(`${url}/empty`);
       await page.evaluate(() => sessionStorage.clear());
-      await page.reload();
+      await page.goto(url);
       await signIn(token);
       await page.goto(`${url}/#/${fragment}`);
     },
