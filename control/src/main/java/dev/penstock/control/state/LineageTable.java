@@ -42,19 +42,30 @@ public final class LineageTable {
       }
       inheritedById.put(ingestorId, inherited);
     });
-    inheritedById.forEach((ingestorId, inherited) -> startPeriod(ingestorId, revision, inherited));
+    List<Lineage> lineages = new ArrayList<>();
+    inheritedById.forEach((ingestorId, inherited) -> {
+      List<String> earlier = new ArrayList<>(listPeriods(ingestorId));
+      if (formerIdsById.containsKey(ingestorId)) {
+        earlier.removeIf(period ->
+            formerIdsById.containsValue(ingestorId) || isListedByAnother(ingestorId, period));
+      }
+      lineages.add(
+          new Lineage(
+              ingestorId,
+              Stream.of(List.of(ingestorId + "#" + revision), inherited, earlier)
+                  .flatMap(List::stream)
+                  .distinct()
+                  .limit(MAX_PERIOD_COUNT)
+                  .toList()));
+    });
+    lineages.forEach(this::putLineage);
   }
 
-  private void startPeriod(String ingestorId, long revision, List<String> inheritedPeriods) {
-    putLineage(
-        new Lineage(
-            ingestorId,
-            Stream.of(
-                    List.of(ingestorId + "#" + revision), inheritedPeriods, listPeriods(ingestorId))
-                .flatMap(List::stream)
-                .distinct()
-                .limit(MAX_PERIOD_COUNT)
-                .toList()));
+  /** Such a period has left {@code ingestorId} with the ingestor that was renamed from it. */
+  private boolean isListedByAnother(String ingestorId, String period) {
+    return lineagesById.values().stream()
+        .anyMatch(
+            other -> !other.ingestorId().equals(ingestorId) && other.periods().contains(period));
   }
 
   void putLineage(Lineage lineage) {

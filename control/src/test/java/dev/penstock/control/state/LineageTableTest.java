@@ -21,4 +21,21 @@ class LineageTableTest {
         .startsWith("next#4", "meters#3", "next")
         .doesNotContain("meters#4", "legacy#2");
   }
+
+  @Test
+  void leavesThePeriodsOfARenamedIngestorToItWhenAnotherIsRenamedToItsId() {
+    lineages.addRenames(Map.of("retired", "meters"), 2);
+
+    lineages.addRenames(Map.of("meters", "trial"), 3);
+
+    assertThat(lineages.listPeriods("meters")).containsExactly("meters#3", "trial", "meters#2");
+  }
+
+  @Test
+  void leavesThemToItWhenOneChangeRenamesBoth() {
+    lineages.addRenames(Map.of("retired", "meters", "meters", "trial"), 2);
+
+    assertThat(lineages.listPeriods("meters")).contains("trial").doesNotContain("meters");
+    assertThat(lineages.listPeriods("retired")).contains("meters").doesNotContain("trial");
+  }
 }
