@@ -36,6 +36,34 @@ class RetentionTest {
   }
 
   @Test
+  void keepsEntriesWhileWritesFailForAnotherCauseThanSpace() {
+    createLog(1, "p", DAY_NANOS);
+    commitAndRelease(1, 300);
+
+    REPLICAS.forEach(name -> cluster.getMachine(name).getDisk().setWritesFailing(true));
+    cluster.getPrimary(1).appendEntry(1, ENTRY_BYTES);
+    runSeconds(60);
+    REPLICAS.forEach(name -> cluster.getMachine(name).getDisk().setWritesFailing(false));
+    runSeconds(5);
+
+    REPLICAS.forEach(name -> assertThat(cluster.findUnreadableOffsets(1, name).ranges()).isEmpty());
+  }
+
+  @Test
+  void evictsEntriesForAWriteThatExceedsAQuota() {
+    createLog(1, "p", DAY_NANOS);
+    commitAndRelease(1, 1000);
+
+    for (String name : REPLICAS) {
+      SimulatedDisk disk = cluster.getMachine(name).getDisk();
+      disk.setQuotaBytes(disk.getUsedBytes());
+    }
+    commitAndRelease(1, 500);
+
+    assertThat(getRetention(1, "a").getContiguousOffset()).isPositive();
+  }
+
+  @Test
   void reportsABackfillUntilTheLearnerHasTheEntries() {
     createLog(1, "p", DAY_NANOS);
     commitAndRelease(1, 500);

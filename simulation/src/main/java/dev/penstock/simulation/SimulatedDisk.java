@@ -1,6 +1,7 @@
 package dev.penstock.simulation;
 
 import dev.penstock.runtime.Disk;
+import dev.penstock.runtime.SpaceErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -43,6 +44,7 @@ public final class SimulatedDisk implements Disk {
   private long syncCount;
   private long delayedSyncCount;
   private int failingSyncCount;
+  private boolean areWritesFailing;
   private int handleGeneration;
   private int operationsBeforeCrash;
   private @Nullable Runnable crash;
@@ -118,6 +120,11 @@ public final class SimulatedDisk implements Disk {
   /** Like {@link #setCapacityBytes}, but {@link #getUsableBytes} does not show the limit. */
   public void setQuotaBytes(long quotaBytes) {
     this.quotaBytes = quotaBytes;
+  }
+
+  /** Fails all writes with an error that is no lack of space. */
+  public void setWritesFailing(boolean areWritesFailing) {
+    this.areWritesFailing = areWritesFailing;
   }
 
   /** Fails the next {@code count} syncs. Their writes stay readable but may never be durable. */
@@ -261,6 +268,9 @@ public final class SimulatedDisk implements Disk {
     public void write(long position, ByteBuffer source) throws IOException {
       long size = getSize();
       beginOperation();
+      if (areWritesFailing) {
+        throw new IOException("Input/output error");
+      }
       int length = source.remaining();
       if (position + length > size) {
         long freeBytes = Math.max(0, Math.min(capacityBytes, quotaBytes) - getUsedBytes());
@@ -272,7 +282,7 @@ public final class SimulatedDisk implements Disk {
         inode.write(position, bytes);
       }
       if (source.hasRemaining()) {
-        throw new IOException("No space left on device");
+        throw SpaceErrors.createNoSpaceError();
       }
     }
 

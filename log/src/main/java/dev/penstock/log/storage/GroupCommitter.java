@@ -2,6 +2,7 @@ package dev.penstock.log.storage;
 
 import dev.penstock.runtime.DelayStage;
 import dev.penstock.runtime.EventLoop;
+import dev.penstock.runtime.SpaceErrors;
 import dev.penstock.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,6 +54,7 @@ final class GroupCommitter {
   private boolean isFlushRequested;
   private boolean isFlushScheduled;
   private boolean isOutOfSpace;
+  private boolean hasSpaceError;
 
   /** {@code onProgress} runs after each attempt to write a group. */
   GroupCommitter(EventLoop loop, SyncMarks marks, StorageConfig config, Runnable onProgress) {
@@ -102,6 +104,11 @@ final class GroupCommitter {
 
   boolean isOutOfSpace() {
     return isOutOfSpace;
+  }
+
+  /** Returns whether the last write failed for a cause that a deletion can end. */
+  boolean hasSpaceError() {
+    return hasSpaceError;
   }
 
   /** Queues {@code record}, which is written after the next {@link #flush}. */
@@ -169,6 +176,7 @@ final class GroupCommitter {
   }
 
   private void finishAttempt(Group group, Optional<IOException> writeFailure) {
+    hasSpaceError = writeFailure.filter(SpaceErrors::isSpaceError).isPresent();
     if (writeFailure.isPresent()) {
       if (!isOutOfSpace) {
         LOGGER.error(

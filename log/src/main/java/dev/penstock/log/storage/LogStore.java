@@ -336,7 +336,7 @@ public final class LogStore {
         disk::getUsableBytes,
         usableBytes -> {
           // A quota shows only in failed writes.
-          boolean isOverQuota = committer.isOutOfSpace() && usableBytes > config.reserveBytes();
+          boolean isOverQuota = committer.hasSpaceError() && usableBytes > config.reserveBytes();
           budget.updateBudget(
               wal.getDiskBytes(), externalSize.getAsLong(), isOverQuota ? 0 : usableBytes);
           retention.evictExcess();
