@@ -107,7 +107,8 @@ public final class DeadLetterStore {
     LogRequest.LetterSource source = group.source();
     // An earlier task may have written the whole position in order.
     if (source == null
-        || source.position() <= table.getWriterPosition(request.writerId(), group.partitionId())) {
+        || source.position() <= table.getWriterPosition(request.writerId(), group.partitionId())
+        || table.getFingerprints().isPassed(request.nodeId(), source.cursor(), source.position())) {
       return;
     }
     List<RecordFailure> added =

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /**
  * The stored dead letters that a task can send again and that no position identifies, such as a
- * sink's rejections. Each is kept until the task's cursor has committed its position.
+ * sink's rejections. Each is kept until the task's cursor has committed a higher position.
  */
 public final class LetterFingerprints {
   private static final int ESTIMATED_FINGERPRINT_BYTES = 10;
@@ -43,6 +43,15 @@ public final class LetterFingerprints {
     return known != null && known.positionsByFingerprint.containsKey(computeFingerprint(letter));
   }
 
+  /**
+   * Returns whether {@code cursor} has committed a higher position, which it does only after the
+   * letters at {@code position} are stored. Only a deposed task can still send those.
+   */
+  public boolean isPassed(String nodeId, CursorKey cursor, long position) {
+    Fingerprints known = fingerprintsBySegment.get(new Segment(nodeId, cursor));
+    return known != null && position < known.committedPosition;
+  }
+
   /** Returns the updates that remove all fingerprints of a node. */
   public List<StateUpdate> createRemovals(String nodeId) {
     return fingerprintsBySegment.keySet().stream()
@@ -59,7 +68,7 @@ public final class LetterFingerprints {
     fingerprintCount -= positions.size();
     if (update.committedPosition() > known.committedPosition) {
       known.committedPosition = update.committedPosition();
-      positions.values().removeIf(position -> position <= update.committedPosition());
+      positions.values().removeIf(position -> position < update.committedPosition());
     }
     for (long fingerprint : update.fingerprints()) {
       positions.putIfAbsent(fingerprint, update.position());
@@ -83,6 +92,6 @@ public final class LetterFingerprints {
                 segment.cursor(),
                 Collections.max(known.positionsByFingerprint.values()),
                 Longs.toArray(known.positionsByFingerprint.keySet()),
-                -1)));
+                known.committedPosition)));
   }
 }

@@ -82,6 +82,24 @@ final class RepeatedLetterTest {
   }
 
   @Test
+  void storesOneLetterIfAPausedEmitterSendsItAfterItsSuccessorHasMovedOn() {
+    simulation.getServer(emitterServer).pause();
+    simulation.runFor(Duration.ofSeconds(10));
+    for (String key : List.of("third", "fourth", "fifth")) {
+      cluster.appendRecords("p.in", List.of(key));
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    simulation.getServer(emitterServer).resume();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.members.readDeadLetters("p.out"))
+        .extracting(RecordFailure::id)
+        .hasSize(5)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void storesOneLetterIfTheEmitterIsRenamedBeforeItsCursorCommits() {
     simulation.getTopology().partitionOneWay(List.of(letterServer), List.of(emitterServer));
     simulation.runFor(Duration.ofMillis(100));
