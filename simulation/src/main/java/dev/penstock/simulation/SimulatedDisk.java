@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class SimulatedDisk implements Disk {
   private long delayedSyncCount;
   private int failingSyncCount;
   private boolean areWritesFailing;
+  private Predicate<String> hasReadErrors = _ -> false;
   private int handleGeneration;
   private int operationsBeforeCrash;
   private @Nullable Runnable crash;
@@ -122,6 +124,11 @@ public final class SimulatedDisk implements Disk {
     this.quotaBytes = quotaBytes;
   }
 
+  /** Fails all reads of the files whose names match {@code hasReadErrors}. */
+  public void setReadErrors(Predicate<String> hasReadErrors) {
+    this.hasReadErrors = hasReadErrors;
+  }
+
   /** Fails all writes with an error that is no lack of space. */
   public void setWritesFailing(boolean areWritesFailing) {
     this.areWritesFailing = areWritesFailing;
@@ -159,13 +166,13 @@ public final class SimulatedDisk implements Disk {
   public File openFile(String name) {
     Inode existing = files.get(name);
     if (existing != null) {
-      return new Handle(existing);
+      return new Handle(name, existing);
     }
     beginOperation();
     Inode inode = new Inode(new SparseBytes());
     files.put(name, inode);
     unsyncedDirectoryOperations.add(() -> durableFiles.put(name, inode));
-    return new Handle(inode);
+    return new Handle(name, inode);
   }
 
   @Override
@@ -256,11 +263,13 @@ public final class SimulatedDisk implements Disk {
   }
 
   private final class Handle implements File {
+    private final String name;
     private final Inode inode;
     private final int generation = handleGeneration;
     private boolean closed;
 
-    Handle(Inode inode) {
+    Handle(String name, Inode inode) {
+      this.name = name;
       this.inode = inode;
     }
 
@@ -289,6 +298,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public int read(long position, ByteBuffer target) throws IOException {
       checkOpen();
+      if (hasReadErrors.test(name)) {
+        throw new IOException("Input/output error");
+      }
       return inode.getContent().read(position, target);
     }
 

@@ -151,14 +151,21 @@ final class Reclaimer {
     if (group.isEmpty()) {
       return;
     }
-    addSmallPredecessors(log, isRetained, group);
+    if (!hasFailed) {
+      addSmallPredecessors(log, isRetained, group);
+    }
+    // A bad sector must not stop reclamation, unless it has the only copy of its entries.
+    boolean skipsReadErrors = hasFailed && !log.isEndMarked();
     spills.add(
         new Spill(
             log,
             isRetained,
             List.copyOf(group),
             store.createSpillFile(group, store.retention.getFileTimeNanos()),
-            group.stream().map(SpillFile.Input::of).toList()));
+            group.stream()
+                .map(SpillFile.Input::of)
+                .map(input -> skipsReadErrors ? input.skipReadErrors() : input)
+                .toList()));
     group.clear();
   }
 

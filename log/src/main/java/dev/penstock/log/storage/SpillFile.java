@@ -58,13 +58,18 @@ final class SpillFile extends EntrySource {
       return new Input((_, _, _) -> payloads, firstOffset, firstOffset + payloads.size());
     }
 
-    /** Treats an unreadable block like a checksum error, so that it cannot stop reclamation. */
-    List<byte[]> readEntries(long offset) {
-      try {
-        return reader.readEntries(offset, endOffset, COPY_BYTES);
-      } catch (IOException _) {
-        return List.of();
-      }
+    /** Returns an input that treats a failed read like a checksum error. */
+    Input skipReadErrors() {
+      return new Input(
+          (offset, limitOffset, maxBytes) -> {
+            try {
+              return reader.readEntries(offset, limitOffset, maxBytes);
+            } catch (IOException _) {
+              return List.of();
+            }
+          },
+          firstOffset,
+          endOffset);
     }
   }
 
@@ -144,7 +149,8 @@ final class SpillFile extends EntrySource {
   /**
    * Writes the file, on the maintenance worker. The caller syncs the directory.
    *
-   * @return the offsets of the entries that were unreadable, which are unreadable here too
+   * @return the offsets of the entries that were corrupt, which are unreadable here too
+   * @throws IOException also if a read fails, because its entries may be intact
    */
   List<Long> writeEntries(List<Input> inputs) throws IOException {
     List<Long> corruptOffsets = new ArrayList<>();
@@ -154,7 +160,7 @@ final class SpillFile extends EntrySource {
       file.truncate(0);
       for (Input input : inputs) {
         for (long offset = input.firstOffset; offset < input.endOffset; ) {
-          List<byte[]> payloads = input.readEntries(offset);
+          List<byte[]> payloads = input.reader.readEntries(offset, input.endOffset, COPY_BYTES);
           if (payloads.isEmpty()) {
             writer.appendEntry(null);
             corruptOffsets.add(offset++);

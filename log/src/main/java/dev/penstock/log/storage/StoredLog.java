@@ -197,6 +197,11 @@ public final class StoredLog {
     store.marks.putMark(logId, getEnd());
   }
 
+  /** Returns whether the last entry was appended while this was the log's only replica. */
+  boolean isEndMarked() {
+    return store.marks.hasMark(logId, getEnd());
+  }
+
   /** Returns whether the log ends before an end that has been marked and synced. */
   public boolean hasLostMarkedEntries() {
     return store.marks.isAheadOf(logId, getEnd());

@@ -78,6 +78,10 @@ final class SyncMarks {
     isChanged |= marksByLogId.remove(logId) != null;
   }
 
+  boolean hasMark(long logId, Mark mark) {
+    return mark.equals(marksByLogId.get(logId));
+  }
+
   /** Returns whether the log has once been synced beyond {@code end}. */
   boolean isAheadOf(long logId, Mark end) {
     Mark mark = marksByLogId.get(logId);

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery from corrupt, recycled and unknown files. */
 class LogStoreTest implements LogStore.Listener {
@@ -62,6 +64,39 @@ class LogStoreTest implements LogStore.Listener {
     StoredLog recovered = restartStore().getLogs().getFirst();
     assertThat(recovered.getEndOffset()).isEqualTo(299);
     assertThat(countUnreadable(recovered)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log-", "wal-"})
+  void keepsTheEntriesOfAnOnlyReplicaWhileReadsFail(String namePrefix) throws IOException {
+    LogStore store = restartStore();
+    StoredLog quiet = store.createLog(1);
+    appendBesideABusyLog(store, quiet, true, 300);
+
+    disk.setReadErrors(name -> name.startsWith(namePrefix));
+    appendBesideABusyLog(store, quiet, true, 300);
+    disk.setReadErrors(_ -> false);
+    simulation.runFor(TIMEOUT);
+
+    StoredLog recovered =
+        restartStore().getLogs().stream()
+            .filter(log -> log.getLogId() == 1)
+            .findAny()
+            .orElseThrow();
+    assertThat(recovered.getEndOffset()).isEqualTo(expected.size());
+    assertThat(countUnreadable(recovered)).isZero();
+  }
+
+  @Test
+  void reclaimsAnUnreadableSegmentOfReplicatedLogs() throws IOException {
+    LogStore store = restartStore();
+    disk.setReadErrors(name -> name.startsWith("wal-"));
+
+    appendBesideABusyLog(store, store.createLog(1), false, 300);
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(store.wal.findReclaimable()).isNull();
+    assertThat(disk.listFiles()).anyMatch(name -> name.startsWith("log-1-"));
   }
 
   @Test
@@ -122,6 +157,26 @@ class LogStoreTest implements LogStore.Listener {
       expected.add(payload);
       log.advanceCommit(offset);
       log.appendEntry(1 + offset / 70, payload);
+      store.flush();
+      simulation.runFor(Duration.ofMillis(20));
+    }
+  }
+
+  private void appendBesideABusyLog(
+      LogStore store, StoredLog quiet, boolean isOnlyReplica, int busyEntryCount) {
+    StoredLog busy = store.createLog(2 + expected.size());
+    List.of(quiet, busy).forEach(log -> log.sealGeneration(9));
+    for (int index = 0; index < busyEntryCount; index++) {
+      busy.advanceCommit(index);
+      busy.appendEntry(9, new byte[1000]);
+      if (index % 10 == 0) {
+        expected.add(new byte[] {(byte) index});
+        quiet.advanceCommit(quiet.getEndOffset());
+        quiet.appendEntry(9, expected.getLast());
+        if (isOnlyReplica) {
+          quiet.markEnd();
+        }
+      }
       store.flush();
       simulation.runFor(Duration.ofMillis(20));
     }
