@@ -10,6 +10,6 @@
 
 **Test.** `SortedOrderTest.passesAnOlderRecordBeforeTheDrainedOnesTimeOutInALaterStep` and `refusesANewSinkOfASortThatIsDrainedIntoALaterStep`.
 
-**Cost.** One stored enum value. A sink that joins the first sort in the change with such a drain needs `allowReorder` again. One that joins in a later change, within `lateness`, can get those older records unsorted, as in sorts7-3.
+**Cost.** One stored enum value. A sink that joins the first sort in the change with such a drain needs `allowReorder` again. One that joins in a later change, within `lateness`, could get those older records unsorted, until [the rest of sorts7-3](sorts7-3-sink-joins-after-a-drain-into-a-holder.md) was fixed.
 
 **Why no generator reached it.** The checker of `streams` excuses the order behind two sorts if a key can have been idle.

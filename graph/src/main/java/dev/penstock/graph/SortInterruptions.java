@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * while it departs, or where it arrives from another path at a sort from which one departs to
  * another path, because those paths wait for each other. A sink that gets a sort's records through
  * another keyed relay waits for the held ones too, so that is both a departure and an arrival.
+ *
+ * <p>A drain into a later sort or window is also a departure at each destination that joins within
+ * the sort's {@code maxHoldTime}, because older records pass the sort unsorted. After that time
+ * they would do so without the drain, or fail.
  *
  * <p>A departure interrupts nothing if the sort holds no record of that ingestor, or if the change
  * resets the sort explicitly.
@@ -83,6 +88,7 @@ public final class SortInterruptions {
   private final Map<String, String> newIds;
   private final Function<String, List<Backlog>> listBacklogs;
   private final Predicate<GraphNode> hasFormerIngestor;
+  private final ToLongFunction<GraphNode> getNanosSinceDrain;
   private final Map<Long, Boolean> hasFormerIngestorBySortKey = new HashMap<>();
   private final Map<String, List<Backlog>> backlogsByDestination = new HashMap<>();
   private final Map<List<Object>, Predicate<GraphNode>> bypassTests = new HashMap<>();
@@ -104,8 +110,10 @@ public final class SortInterruptions {
       PlanResult.Plan plan,
       Set<String> resetIds,
       Function<String, List<Backlog>> listBacklogs,
-      Predicate<GraphNode> hasFormerIngestor) {
+      Predicate<GraphNode> hasFormerIngestor,
+      ToLongFunction<GraphNode> getNanosSinceDrain) {
     this.hasFormerIngestor = hasFormerIngestor;
+    this.getNanosSinceDrain = getNanosSinceDrain;
     this.base = base;
     this.plan = plan;
     this.listBacklogs = listBacklogs;
@@ -131,16 +139,21 @@ public final class SortInterruptions {
    * @param listBacklogs returns those at a destination of an emitter, and at its aliases
    * @param hasFormerIngestor tests whether a sort of {@code base} can still hold records of an
    *     ingestor that an earlier change has disconnected
+   * @param getNanosSinceDrain returns the time since the latest {@link
+   *     StreamChange.Release#DRAIN_INTO_HOLDER} of a sort of {@code base}
    */
   public static @Nullable Conflict findConflict(
       Graph base,
       PlanResult.Plan plan,
       Set<String> resetIds,
       Function<String, List<Backlog>> listBacklogs,
-      Predicate<GraphNode> hasFormerIngestor) {
+      Predicate<GraphNode> hasFormerIngestor,
+      ToLongFunction<GraphNode> getNanosSinceDrain) {
     SortInterruptions check =
-        new SortInterruptions(base, plan, resetIds, listBacklogs, hasFormerIngestor);
+        new SortInterruptions(
+            base, plan, resetIds, listBacklogs, hasFormerIngestor, getNanosSinceDrain);
     plan.summary().windows().forEach(check::addDepartures);
+    plan.summary().windows().forEach(check::addEarlierDrain);
     Conflict conflict = check.findArrivalDuringDeparture();
     if (conflict != null && conflict.idleNanosByIngestorKey.isEmpty()) {
       return conflict;
@@ -180,6 +193,24 @@ public final class SortInterruptions {
       listSuccessorKeys(destination)
           .forEach(key -> departures.put(key, getMove.apply(destination)));
     }
+  }
+
+  private void addEarlierDrain(PlanSummary.Windows effect) {
+    GraphNode old = base.getNodeByKey(effect.nodeKey());
+    GraphNode sort = old.getLogic().hasSort() ? findSortVersion(graph, old) : null;
+    if (sort == null
+        || resetKeys.contains(old.getIdentityKey())
+        || getNanosSinceDrain.applyAsLong(old) >= SortedPaths.parseTimeouts(old).maxHoldNanos()) {
+      return;
+    }
+    Move drain = new Move(old, RelayKeys.mapKeysByIngestor(base, old), true);
+    Predicate<GraphNode> isConnected =
+        Destinations.matchAny(
+            SortedPaths.findDestinations(base, old), SortInterruptions::listSuccessorKeys);
+    SortedPaths.findDestinations(graph, sort).stream()
+        .filter(isConnected.negate())
+        .flatMap(destination -> listSuccessorKeys(destination).stream())
+        .forEach(key -> departures.put(key, drain));
   }
 
   private @Nullable Conflict findArrivalDuringDeparture() {
@@ -238,13 +269,17 @@ public final class SortInterruptions {
     return delayNanos != Long.MAX_VALUE;
   }
 
-  private static String describeDeparture(Move departure, GraphNode destination) {
-    return describeConflict(
-        departure.isDrained
-            ? "The change drains the sort in %s, which releases its held records early"
-            : "The records that the sort in %s holds would precede all later ones",
-        departure.sort,
-        destination);
+  private String describeDeparture(Move departure, GraphNode destination) {
+    String causeFormat;
+    if (!departure.isDrained) {
+      causeFormat = "The records that the sort in %s holds would precede all later ones";
+    } else if (drainedKeys.contains(departure.sort.getIdentityKey())) {
+      causeFormat = "The change drains the sort in %s, which releases its held records early";
+    } else {
+      causeFormat =
+          "An earlier change has drained the sort in %s into a later sort or window, and its maxHoldTime has not passed since";
+    }
+    return describeConflict(causeFormat, departure.sort, destination);
   }
 
   private Stream<Move> streamEarlierDepartures(GraphNode destination, Move arrival) {

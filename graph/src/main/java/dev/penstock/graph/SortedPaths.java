@@ -56,10 +56,17 @@ final class SortedPaths {
   /** Returns the later windows and sorts that hold the drained records of {@code sort} as long. */
   static List<GraphNode> findCoveringHolders(Graph graph, GraphNode sort) {
     HoldTimeouts timeouts = parseTimeouts(sort);
+    return findLaterHolders(graph, sort).stream()
+        .filter(node -> coversTimeouts(node, timeouts))
+        .toList();
+  }
+
+  /** Returns the windows and sorts that get the records of {@code sort}. */
+  static List<GraphNode> findLaterHolders(Graph graph, GraphNode sort) {
     return Destinations.findReached(
             graph, graph.getConsumerIds(sort.nodeId()), node -> !node.getLogic().hasWindow())
         .stream()
-        .filter(node -> node.getLogic().holdingStep() != null && coversTimeouts(node, timeouts))
+        .filter(node -> node.getLogic().holdingStep() != null)
         .toList();
   }
 
@@ -98,7 +105,7 @@ final class SortedPaths {
         .reduce(0, LongMath::saturatedAdd);
   }
 
-  private static HoldTimeouts parseTimeouts(GraphNode node) {
+  static HoldTimeouts parseTimeouts(GraphNode node) {
     NodeLogic.HoldingStep step = Objects.requireNonNull(node.getLogic().holdingStep());
     return HoldTimeouts.parseStep(step.properties(), step.isSort());
   }

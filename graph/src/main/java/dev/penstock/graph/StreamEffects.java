@@ -175,12 +175,21 @@ final class StreamEffects {
     return splits.isSplit(key) ? Release.SPLIT : kept;
   }
 
+  /** Returns whether a later step keeps the drained records, and still gets the older ones. */
   private boolean drainsIntoHolder(GraphNode old) {
-    return old.getLogic().hasSort()
-        && SortedPaths.findCoveringHolders(oldGraph, old).stream()
-            .anyMatch(holder ->
-                !splits.isSplit(holder.nodeKey())
-                    && graph.findNode(renames.getNewId(holder.nodeId())) != null);
+    GraphNode sort = graph.findNode(renames.getNewId(old.nodeId()));
+    if (sort == null || !old.getLogic().hasSort()) {
+      return false;
+    }
+    Set<String> reachedIds =
+        SortedPaths.findLaterHolders(graph, sort).stream()
+            .map(GraphNode::nodeId)
+            .collect(Collectors.toSet());
+    return SortedPaths.findCoveringHolders(oldGraph, old).stream()
+        .anyMatch(holder ->
+            !splits.isSplit(holder.nodeKey())
+                && !(holder.getLogic().hasSort() && drainedKeys.contains(holder.nodeKey()))
+                && reachedIds.contains(renames.getNewId(holder.nodeId())));
   }
 
   private void addGate(String nodeId, long ingestorKey, String ingestorId) {

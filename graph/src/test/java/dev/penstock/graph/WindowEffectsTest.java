@@ -350,7 +350,12 @@ class WindowEffectsTest {
   private String commitAndFindInterruption(Operation... operations) {
     SortInterruptions.Conflict conflict =
         SortInterruptions.findConflict(
-            graph.getGraph(), graph.commit(operations), Set.of(), _ -> List.of(), _ -> false);
+            graph.getGraph(),
+            graph.commit(operations),
+            Set.of(),
+            _ -> List.of(),
+            _ -> false,
+            _ -> Long.MAX_VALUE);
     return conflict == null ? null : conflict.detail();
   }
 

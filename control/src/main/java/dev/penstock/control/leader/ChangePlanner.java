@@ -6,6 +6,7 @@ import dev.penstock.control.api.ControlException;
 import dev.penstock.control.state.BacklogLimit;
 import dev.penstock.control.state.BacklogSuffixes;
 import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.EarlierDrains;
 import dev.penstock.control.state.EndedIdPeriods;
 import dev.penstock.control.state.FormerIngestors;
 import dev.penstock.control.state.GraphEdit;
@@ -272,7 +273,9 @@ final class ChangePlanner {
                 plan.result(),
                 listResetIds(request),
                 new SinkBacklogs(context.state, plan.result())::listBacklogs,
-                sort -> FormerIngestors.hasUnretiredRecords(context.state, plan.baseGraph(), sort))
+                sort -> FormerIngestors.hasUnretiredRecords(context.state, plan.baseGraph(), sort),
+                new EarlierDrains(context.state.getHistory(), context.getEpochNanos())
+                    ::getElapsedNanos)
             : null;
     if (interruption != null && !interruption.isAvoidable(plan.edit().ingestorKeys())) {
       return createConflict(interruption.detail());

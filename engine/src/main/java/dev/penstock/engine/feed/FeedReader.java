@@ -3,13 +3,20 @@ package dev.penstock.engine.feed;
 import dev.penstock.engine.entry.Mark;
 import org.jspecify.annotations.Nullable;
 
-/** One task's position in a feed. A reader that does not read holds no entry in memory. */
+/**
+ * One task's position in a feed. A reader that does not read holds no entry in memory, except a
+ * barrier at which it waits.
+ */
 public final class FeedReader {
   private final Feed feed;
   private final FeedBudget.Borrower borrower;
   private final Runnable onChange;
   private Mark mark;
   private @Nullable Subscription subscription;
+
+  /** The next entry if it is a barrier that the reader has seen, whatever the buffer evicts. */
+  private @Nullable FeedEntry pendingBarrier;
+
   private boolean hasGap;
   private int sliceIndex;
 
@@ -47,6 +54,9 @@ public final class FeedReader {
    */
   public @Nullable FeedEntry peek() {
     FeedEntry entry = feed.findEntryAfter(mark.position());
+    if (entry == null && pendingBarrier != null) {
+      return pendingBarrier;
+    }
     if (entry == null && !hasGap) {
       Subscription source = feed.getSubscriptionAt(mark);
       useSubscription(source);
@@ -64,6 +74,7 @@ public final class FeedReader {
       return;
     }
     sliceIndex = 0;
+    pendingBarrier = null;
     mark = entry.getHeader().mark();
     if (entry.getSubscription().isOpen()) {
       useSubscription(entry.getSubscription());
@@ -79,8 +90,15 @@ public final class FeedReader {
     }
   }
 
-  /** Ends the subscription if it has a loan. The next {@link #peek} may fetch the entry again. */
+  /**
+   * Ends the subscription if it has a loan. The next {@link #peek} may fetch records again. It does
+   * not fetch a barrier again, because a reader that waits there would do so without end.
+   */
   public void releaseLoan() {
+    FeedEntry next = feed.findEntryAfter(mark.position());
+    if (next != null && next.getBarrier() != null) {
+      pendingBarrier = next;
+    }
     if (subscription != null && subscription.hasLoanOf(borrower)) {
       subscription.revokeLoan();
     }

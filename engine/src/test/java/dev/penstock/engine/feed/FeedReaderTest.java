@@ -15,6 +15,7 @@ import dev.penstock.engine.protocol.LogResponse;
 import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.simulation.SimulatedShard;
 import dev.penstock.simulation.Simulation;
+import dev.penstock.slice.Barrier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -81,6 +82,36 @@ class FeedReaderTest {
     assertThat(isRetained).containsExactly(true, false);
   }
 
+  @Test
+  void fetchesNoBarrierAgainAfterReleasingItsLoan() {
+    LogLinks links = createLinks(createShards(1).getFirst());
+    Feeds feeds = new Feeds(links, LIMITS);
+    List<FeedReader> readers = new ArrayList<>();
+    for (long partitionId = 1; partitionId <= 2; partitionId++) {
+      FeedReader reader =
+          feeds.openReader(
+              LOG_ID, partitionId, createMark(0), new FeedBudget.Borrower(1, null), () -> {});
+      assertThat(reader.peek()).isNull();
+      sendResponse(links, 0, List.of(), 1, 2 * LIMITS.subscriptionWindowBytes());
+      reader.requestLargeEntry();
+      sendResponse(links, 1, List.of(encodeEntry(1, new Barrier(2, 1, null, List.of()))), 1, 0);
+      assertThat(reader.peek()).isNotNull();
+      reader.releaseLoan();
+      readers.add(reader);
+    }
+    assertThat(feeds.getBudget().isExhausted()).isFalse();
+
+    // The second barrier has evicted the first from the buffer.
+    FeedReader first = readers.getFirst();
+    FeedEntry barrier = first.peek();
+
+    assertThat(barrier).isNotNull();
+    assertThat(subscriptions).hasSize(2);
+    first.advance(barrier);
+    assertThat(first.peek()).isNull();
+    assertThat(subscriptions).hasSize(3);
+  }
+
   static List<SimulatedShard> createShards(int shardCount) {
     SimulatedServer server = new Simulation(1).addServer("consumer", _ -> {});
     server.start();
@@ -105,18 +136,24 @@ class FeedReaderTest {
   private void deliverEntries(LogLinks links, long firstPosition, long lastPosition) {
     List<byte[]> payloads =
         LongStream.rangeClosed(firstPosition, lastPosition)
-            .mapToObj(FeedReaderTest::encodeEntry)
+            .mapToObj(position -> encodeEntry(position, null))
             .toList();
+    sendResponse(links, 0, payloads, lastPosition, 0);
+  }
+
+  private void sendResponse(
+      LogLinks links, long sequence, List<byte[]> payloads, long headPosition, int requiredBytes) {
     long subscriptionId = subscriptions.getLast().subscriptionId();
     links.onResponse(
         PRIMARY,
-        new LogResponse.Entries(LOG_ID, subscriptionId, 0, payloads, 1, lastPosition, false, 0, 0));
+        new LogResponse.Entries(
+            LOG_ID, subscriptionId, sequence, payloads, 1, headPosition, false, 0, requiredBytes));
   }
 
-  private static byte[] encodeEntry(long position) {
+  private static byte[] encodeEntry(long position, Barrier barrier) {
     StreamHeader header =
         new StreamHeader(new Origin(PARTITION_ID, 0, 1, 0), position - 1, createMark(position));
-    return EntryFormat.encode(1, header, null, EntryBody.EMPTY, List.of());
+    return EntryFormat.encode(1, header, barrier, EntryBody.EMPTY, List.of());
   }
 
   private static Mark createMark(long position) {

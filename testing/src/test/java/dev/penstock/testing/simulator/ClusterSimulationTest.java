@@ -1,9 +1,7 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -12,7 +10,7 @@ import org.junit.jupiter.api.Test;
 final class ClusterSimulationTest {
   @Test
   void keepsEveryGuaranteeUnderRandomChangesAndFaults() throws InterruptedException {
-    checkSeeds(ClusterRun::runSeed, 200, Map.of(11L, "seeds-2a"));
+    checkSeeds(ClusterRun::runSeed, 200);
   }
 
   @Test
@@ -22,7 +20,7 @@ final class ClusterSimulationTest {
 
   @Test
   void conservesHeldRecordsUnderRandomChangesAndFaults() throws InterruptedException {
-    checkSeeds(StreamRun::runSeed, 200, Map.of(135L, "seeds-2b"));
+    checkSeeds(StreamRun::runSeed, 200);
   }
 
   @Test
@@ -92,13 +90,6 @@ final class ClusterSimulationTest {
 
   private static void checkSeeds(LongFunction<ClusterRun.Summary> run, long defaultSeedCount)
       throws InterruptedException {
-    checkSeeds(run, defaultSeedCount, Map.of());
-  }
-
-  /** The seeds of {@code bugIdsBySeed} are expected failures, and any other fails the test. */
-  private static void checkSeeds(
-      LongFunction<ClusterRun.Summary> run, long defaultSeedCount, Map<Long, String> bugIdsBySeed)
-      throws InterruptedException {
     SeedRunner.Result result =
         SeedRunner.runSeeds(
             run,
@@ -106,15 +97,13 @@ final class ClusterSimulationTest {
             Long.getLong("simulation.seedCount", defaultSeedCount),
             Integer.getInteger(
                 "simulation.threadCount", ForkJoinPool.getCommonPoolParallelism() + 1));
-    if (!bugIdsBySeed.keySet().containsAll(result.failures().keySet())) {
+    if (!result.failures().isEmpty()) {
       throw new AssertionError(
           "Failed seeds: " + result.failures().keySet(), result.failures().firstEntry().getValue());
     }
     assertThat(result.summaries())
         .anyMatch(summary ->
             summary.outputCount() > 0 && summary.changeCount() > 1 && summary.faultCount() > 0);
-    bugIdsBySeed.forEach((seed, bugId) ->
-        expectFailure(bugId, () -> assertThat(result.failures().keySet()).doesNotContain(seed)));
   }
 
   @Test

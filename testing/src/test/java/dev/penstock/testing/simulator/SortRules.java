@@ -84,10 +84,29 @@ final class SortRules {
             .flatMap(earlier -> streamOwnRoutes(earlier - 1, earlier, destination))
             .toList();
     return hasDrain
+        || mayJoinAfterDrain(revision, sort.index(), destination)
         || streamOwnRoutes(revision, revision - 1, destination)
             .filter(arrival -> arrival.sortIndex == sort.index())
             .anyMatch(arrival -> departures.stream().anyMatch(arrival::overtakes))
         || mayJoinAwaitedSort(revision, sort.index(), destination, departures);
+  }
+
+  /** The destination joins a sort that an earlier change can have drained into a later holder. */
+  private boolean mayJoinAfterDrain(long revision, int sortIndex, String destination) {
+    return streamOwnRoutes(revision, revision - 1, destination)
+            .anyMatch(route -> route.sortIndex == sortIndex)
+        && LongStream.range(2, revision)
+            .anyMatch(earlier ->
+                hasHolderAfterSort(history.getGraph(earlier - 1), sortIndex)
+                    && hasHolderAfterSort(history.getGraph(earlier), sortIndex)
+                    && rules.mayDrain(earlier, sortIndex));
+  }
+
+  private static boolean hasHolderAfterSort(StreamGraph graph, int sortIndex) {
+    StreamNode sort = graph.nodes.get(sortIndex);
+    return sort != null
+        && sort.hasSort()
+        && graph.findDownstream(sortIndex).stream().anyMatch(StreamNode::hasHolder);
   }
 
   /** The sort has an ingestor of another path, and one that has left it or has had both paths. */

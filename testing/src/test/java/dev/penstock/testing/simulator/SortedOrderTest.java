@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -592,20 +593,43 @@ final class SortedOrderTest {
   }
 
   @Test
-  void sortsRecordsForASinkThatJoinsAfterADrainIntoALaterStep() {
+  void refusesANewSinkForMaxHoldTimeAfterADrainIntoALaterStep() {
     createSortBeforeCoveringStep("sort");
     applyChange(createJunction("second", "'sort'", FILTER + ", " + SHORT_SORT));
-    applyChange(SequencedCluster.createEmitter("p.new", "data-2", "sort", 2));
+    Operation newSink = SequencedCluster.createEmitter("p.new", "data-2", "sort", 2);
+
+    assertThat(submitChange(newSink))
+        .isNotNull()
+        .extracting(ChangeView.Refusal::detail)
+        .asString()
+        .contains("An earlier change has drained the sort in p.sort", "the sink of p.new");
+    applyChange(SequencedCluster.createEmitter("p.behind", "data-2", "second", 3));
+    cluster.appendTimes("p.a", 4, 3);
+    cluster.simulation.runFor(Duration.ofSeconds(55));
+    cluster.appendTimes("p.a", 7);
+    applyChange(newSink);
+    cluster.appendTimes("p.a", 9, 8);
+    cluster.simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(listSeconds(1)).containsExactly(3L, 4L, 5L, 7L, 8L, 9L);
+    assertThat(listSeconds(2)).containsExactly(8L, 9L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"remove", "disconnect"})
+  void sortsOlderRecordsAfterADrainThatEndsTheLaterSort(String edit) {
+    createSortBeforeCoveringStep("sort");
+    cluster.applyChange(
+        edit.equals("remove")
+            ? List.of(createJunction("second", "'sort'", FILTER))
+            : List.of(
+                createNode("p.b", "data-1", INGESTOR),
+                createJunction("second", "'b'", SHORT_SORT),
+                createEmitter("out", "sort")));
     cluster.appendTimes("p.a", 4, 3);
     cluster.simulation.runFor(Duration.ofMinutes(5));
-    List<Long> times =
-        cluster.getOutputs().stream()
-            .filter(output -> output.destination() == 2)
-            .map(output -> (Long) output.fields().get("time"))
-            .toList();
 
-    assertThat(times).hasSize(2);
-    expectFailure("sorts7-3", () -> assertThat(times).isSorted());
+    assertThat(listSeconds()).containsExactly(5L, 3L, 4L);
   }
 
   private void createSortBeforeCoveringStep(String type) {
@@ -892,7 +916,16 @@ final class SortedOrderTest {
   }
 
   private List<Long> listSeconds() {
-    return cluster.getOutputs().stream()
+    return listSeconds(cluster.getOutputs().stream());
+  }
+
+  private List<Long> listSeconds(int destination) {
+    return listSeconds(
+        cluster.getOutputs().stream().filter(output -> output.destination() == destination));
+  }
+
+  private static List<Long> listSeconds(Stream<RunHistory.Output> outputs) {
+    return outputs
         .map(output -> (Long) Objects.requireNonNull(output.fields().get("time")))
         .map(TimeUnit.NANOSECONDS::toSeconds)
         .toList();
