@@ -12,4 +12,4 @@
 
 **Cost.** A junction's status lists up to eight revision starts.
 
-**Remains.** A live junction does not count its outputs by route, so a route on long-lived state is still judged by the samples (`reportsARouteThatOnlyLongLivedStateTakes`, an expected failure). So is a filter in a junction with a `window` or `sort`.
+Routes, and filters in a junction with a `window` or `sort`, needed [a later fix](J27-drops-on-temporary-state.md).

@@ -10,4 +10,4 @@
 
 **Test.** `GuardTest.judgesAThresholdAboveTheTemporaryStateByLiveCounts` and `passesAnUnreadEditBeforeAFilterOnLongLivedState`.
 
-**Open, not attempted.** guards10-3: the samples count an input's other routes, so the check is too lenient behind a route. guards10-5: a drop in the samples is not compared with the live counts before a revert (`revertsNoFilterThatOnlyTemporaryStateFails`).
+[A later fix](J27-drops-on-temporary-state.md) replaces this check, and covers guards10-3 and guards10-5.

@@ -387,6 +387,13 @@ public interface Inspector {
   /**
    * The records that an emitter's sink had accepted and rejected before the first of {@code
    * revision}.
+   *
+   * @param routeCounts a junction's records of the revisions from this start to the next one; null
+   *     from release 0.4.0
    */
-  record RevisionStart(long revision, long outputCount, long failureCount, long inputCount) {}
+  record RevisionStart(
+      long revision, long outputCount, long failureCount, @Nullable RouteCounts routeCounts) {}
+
+  /** The inputs of a junction, and their outputs by route index. A missing element is 0. */
+  record RouteCounts(long inputCount, List<Long> outputCounts) {}
 }

@@ -2,9 +2,12 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.api.Inspector;
 import dev.penstock.engine.api.NodeActivity;
+import dev.penstock.operator.Holder;
 import dev.penstock.operator.Junction;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -25,7 +28,7 @@ final class Counters {
   /** The batches that an emitter has passed to its sinks. */
   long deliveryCount;
 
-  private final List<Inspector.RevisionStart> revisionStarts = new ArrayList<>();
+  private final NavigableMap<Long, RevisionCounters> countersByRevision = new TreeMap<>();
   private long revision;
   private long inputCountBeforeRevision;
   private long outputCountBeforeRevision;
@@ -108,6 +111,21 @@ final class Counters {
         inputRowCount,
         output.records().getRowCount(),
         output.failures().size());
+    addRoutes(output.records().origin().revision(), inputRowCount, List.of(output));
+  }
+
+  void add(long outputRevision, int inputRowCount, JunctionRunner.Result result) {
+    add(outputRevision, inputRowCount, result.getRowCount(), result.getFailures().size());
+    Holder.Emission emission = result.emission();
+    addRoutes(outputRevision, inputRowCount, emission == null ? List.of() : emission.runs());
+  }
+
+  /** A partition that lags counts for its own revision, not for the task's latest. */
+  private void addRoutes(long outputRevision, int inputRowCount, List<Junction.Output> outputs) {
+    Map.Entry<Long, RevisionCounters> entry = countersByRevision.floorEntry(outputRevision);
+    if (entry != null) {
+      entry.getValue().addRecords(inputRowCount, outputs);
+    }
   }
 
   void add(long outputRevision, int inputRowCount, int outputRowCount, int failedRowCount) {
@@ -153,15 +171,14 @@ final class Counters {
 
   private void startRevision(long newRevision) {
     revision = newRevision;
-    revisionStarts.add(
-        new Inspector.RevisionStart(revision, outputCount, failureCount, inputCount));
-    if (revisionStarts.size() > MAX_REVISION_START_COUNT) {
-      revisionStarts.removeFirst();
+    countersByRevision.put(revision, new RevisionCounters(revision, outputCount, failureCount));
+    if (countersByRevision.size() > MAX_REVISION_START_COUNT) {
+      countersByRevision.pollFirstEntry();
     }
   }
 
   List<Inspector.RevisionStart> listRevisionStarts() {
-    return List.copyOf(revisionStarts);
+    return countersByRevision.values().stream().map(RevisionCounters::toRevisionStart).toList();
   }
 
   void addStep(Step step) {

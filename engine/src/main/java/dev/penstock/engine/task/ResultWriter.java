@@ -76,11 +76,7 @@ final class ResultWriter {
   void appendAtInput(Step step, int inputRowCount, JunctionRunner.Result result) {
     StreamHeader input = step.getHeader();
     if (result.emission() != null) {
-      counters.add(
-          input.origin().revision(),
-          inputRowCount,
-          result.getRowCount(),
-          result.getFailures().size());
+      counters.add(input.origin().revision(), inputRowCount, result);
     }
     Mark mark = input.mark();
     EntryBody body = result.bodies().isEmpty() ? EntryBody.EMPTY : result.bodies().getFirst();
@@ -145,11 +141,7 @@ final class ResultWriter {
     Mark head = getOwnStream().head();
     RevisionRange revisions = Objects.requireNonNull(head.revisions());
     Holder.Emission emission = result.emission();
-    counters.add(
-        revisions.barrierRevision(),
-        inputRowCount,
-        result.getRowCount(),
-        result.getFailures().size());
+    counters.add(revisions.barrierRevision(), inputRowCount, result);
     counters.reorderedCount += emission == null ? 0 : emission.reorderedCount();
     long oldestHeldRevision =
         Math.max(

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -82,6 +83,9 @@ final class ChangeWatcher implements AutoCloseable {
   /** The counts of the comparisons that were restarted to free their state. */
   private OutputSums earlierSums = new OutputSums();
 
+  /** The closed comparisons of the latest such restart, whose counts the live check needs. */
+  private List<FlowComparison> earlierComparisons = List.of();
+
   private long earlierRecordCount;
   private Guard.Counts counts = Guard.Counts.NONE;
   private int sampleCount;
@@ -144,14 +148,28 @@ final class ChangeWatcher implements AutoCloseable {
       Job.WatchChange job,
       TailSampler.Sample sample,
       CompletableFuture<LiveFailureCheck.Pages> letters) {
-    List<Finding> findings = compareSample(job, sample);
+    Map<String, Finding> stateDropsByNodeId = new LinkedHashMap<>();
+    List<Finding> findings = compareSample(job, sample, stateDropsByNodeId);
+    LiveDropCheck liveDrops =
+        new LiveDropCheck(
+            services.control(), services.inspector(), executor, job, listCountedComparisons());
     CompletableFuture<Map<Long, Guard.SinkCounts>> baselines = checkRejections(job);
     return CompletableFuture.allOf(
             baselines,
+            stateDropsByNodeId.isEmpty()
+                ? CompletableFuture.allOf()
+                : liveDrops
+                    .confirmDrops(stateDropsByNodeId)
+                    .thenAcceptAsync(findings::addAll, executor),
             job.isLast()
                 ? liveFailures
                     .checkProgress(streamFlows(revert).toList())
-                    .thenComposeAsync(_ -> checkLiveDrops(job), executor)
+                    .thenComposeAsync(
+                        _ ->
+                            liveFailures.hasPassedEnd()
+                                ? liveDrops.findPossibleDrops(listDeletedIds(job))
+                                : CompletableFuture.completedFuture(List.<Finding>of()),
+                        executor)
                     .thenAcceptAsync(findings::addAll, executor)
                 : CompletableFuture.allOf(),
             letters.thenCompose(
@@ -168,13 +186,15 @@ final class ChangeWatcher implements AutoCloseable {
             executor);
   }
 
-  private CompletableFuture<List<Finding>> checkLiveDrops(Job.WatchChange job) {
-    Map<String, LiveDropCheck.Counts> sampledCounts = new TreeMap<>();
-    comparisonsByIngestorKey
-        .values()
-        .forEach(comparison -> comparison.collectStateFilterCounts(sampledCounts));
-    return new LiveDropCheck(services.control(), services.inspector(), job)
-        .checkJunctions(sampledCounts);
+  private List<FlowComparison> listCountedComparisons() {
+    return Stream.concat(earlierComparisons.stream(), comparisonsByIngestorKey.values().stream())
+        .toList();
+  }
+
+  private List<String> listDeletedIds(Job.WatchChange job) {
+    List<String> currentIds =
+        streamFlows(revert).flatMap(flow -> flow.nodes().stream()).map(FlowNode::nodeId).toList();
+    return job.removedNodeIds().stream().filter(id -> !currentIds.contains(id)).toList();
   }
 
   private void applyPlan(Job.WatchChange job, CandidateFlows plan) {
@@ -190,6 +210,7 @@ final class ChangeWatcher implements AutoCloseable {
       junctions = services.createJunctionCache();
       sampler = new TailSampler(services.inspector(), executor);
       earlierSums = new OutputSums();
+      earlierComparisons = List.of();
       earlierRecordCount = 0;
       restartComparisons(job);
     }
@@ -254,17 +275,18 @@ final class ChangeWatcher implements AutoCloseable {
         .orElse(null);
   }
 
-  /** Omits the drops until {@link #CONFIRMING_SAMPLE_COUNT} samples have had one. */
-  private List<Finding> compareSample(Job.WatchChange job, TailSampler.Sample sample) {
+  /**
+   * Omits the drops until {@link #CONFIRMING_SAMPLE_COUNT} samples have had one. A drop that
+   * depends on temporary state goes to {@code stateDropsByNodeId} instead of the result.
+   */
+  private List<Finding> compareSample(
+      Job.WatchChange job, TailSampler.Sample sample, Map<String, Finding> stateDropsByNodeId) {
     needsPlan = sample.error() != null;
     evaluateSample(job, sample, FlowComparison::addSample);
     Collection<FlowComparison> comparisons = comparisonsByIngestorKey.values();
     OutputSums sums = earlierSums.copySums();
     comparisons.forEach(comparison -> comparison.collectCounts(sums));
-    List<String> currentIds =
-        streamFlows(revert).flatMap(flow -> flow.nodes().stream()).map(FlowNode::nodeId).toList();
-    sums.removeEmitters(
-        job.removedNodeIds().stream().filter(id -> !currentIds.contains(id)).toList());
+    sums.removeEmitters(listDeletedIds(job));
     counts =
         new Guard.Counts(
             earlierRecordCount
@@ -278,11 +300,21 @@ final class ChangeWatcher implements AutoCloseable {
     Map<String, String> drops = sums.describeDrops(job.maxOutputDrop(), job.isLast());
     dropSampleCount = drops.isEmpty() ? 0 : dropSampleCount + 1;
     if (dropSampleCount >= CONFIRMING_SAMPLE_COUNT) {
-      drops.forEach((nodeId, drop) ->
-          findings.add(
-              new Finding(
-                  drop,
-                  findFirst(comparison -> comparison.findAmbiguity(nodeId, job.maxOutputDrop())))));
+      Set<String> stateDependentIds =
+          listCountedComparisons().stream()
+              .flatMap(FlowComparison::streamStateDependentIds)
+              .collect(Collectors.toSet());
+      drops.forEach((nodeId, drop) -> {
+        Finding finding =
+            new Finding(
+                drop,
+                findFirst(comparison -> comparison.findAmbiguity(nodeId, job.maxOutputDrop())));
+        if (finding.isViolation() && stateDependentIds.contains(nodeId)) {
+          stateDropsByNodeId.put(nodeId, finding);
+        } else {
+          findings.add(finding);
+        }
+      });
     }
     String omission = job.isLast() && sample.error() == null ? findOmission() : null;
     if (omission != null) {
@@ -293,6 +325,7 @@ final class ChangeWatcher implements AutoCloseable {
       // The next comparisons would lack the evidence that makes a drop ambiguous.
       earlierSums =
           comparisons.stream().anyMatch(FlowComparison::isConfounded) ? new OutputSums() : sums;
+      earlierComparisons = List.copyOf(comparisons);
       earlierRecordCount = counts.recordCount();
       restartComparisons(job);
       evaluateSample(job, sample, FlowComparison::warmUp);

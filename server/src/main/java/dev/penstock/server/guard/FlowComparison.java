@@ -16,13 +16,16 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /** Evaluates one ingestor's records with and without a change. Confined to one thread. */
 final class FlowComparison implements AutoCloseable {
@@ -107,23 +110,23 @@ final class FlowComparison implements AutoCloseable {
         pairs.add(new Pair(node, successor, Measure.OUTPUT_ROWS));
       } else if (window != null) {
         boolean hasRecordCounts =
-            FlowTally.hasRecordCount(node) && FlowTally.hasRecordCount(window);
+            hasComparableRecordCount(expected, node) && hasComparableRecordCount(actual, window);
         pairs.add(
             new Pair(
                 node, window, hasRecordCounts ? Measure.WINDOW_RECORDS : Measure.WINDOW_INPUTS));
       }
     }
     pairs.removeIf(pair -> isLaterNode(pair.getNodeId()));
-    statefulIds =
-        NodePairs.listDownstream(current.nodes(), FlowEvaluator::isStateful).stream()
-            .map(FlowNode::nodeId)
-            .collect(Collectors.toSet());
+    statefulIds = NodePairs.collectDownstreamIds(current.nodes(), FlowEvaluator::isStateful);
     laterLogicIds =
-        NodePairs.listDownstream(
-                current.nodes(), node -> scope.laterEditedIds().contains(node.nodeId()))
-            .stream()
-            .map(FlowNode::nodeId)
-            .collect(Collectors.toSet());
+        NodePairs.collectDownstreamIds(
+            current.nodes(), node -> scope.laterEditedIds().contains(node.nodeId()));
+  }
+
+  /** The records in the windows that pass a filter on aggregates depend on the live state. */
+  private static boolean hasComparableRecordCount(FlowTally version, FlowNode node) {
+    return FlowTally.hasRecordCount(node)
+        && version.getSelections().get(node.nodeId()) != StateDependencies.Selection.OF_WINDOWS;
   }
 
   /** Describes records whose loss the counts would not show, or returns null. */
@@ -149,7 +152,7 @@ final class FlowComparison implements AutoCloseable {
         && earlierDrops.getOrDefault(nodeId, 0.0) <= maxDrop) {
       return SCHEMA_AMBIGUITY;
     }
-    return laterLogicIds.contains(nodeId) && !hasDropBeforeLaterLogic(nodeId, maxDrop)
+    return laterLogicIds.contains(nodeId) && !hasUpstreamDrop(nodeId, maxDrop, _ -> true)
         ? LATER_EDIT_AMBIGUITY
         : null;
   }
@@ -308,47 +311,110 @@ final class FlowComparison implements AutoCloseable {
 
   /** Adds the counts of the emitters and windows, under their current ids, to {@code sums}. */
   void collectCounts(OutputSums sums) {
+    collectCounts(sums, expected::getCount, actual::getCount);
+  }
+
+  /**
+   * Like {@link #collectCounts(OutputSums)}, with the counts on the live state that give the {@code
+   * dropBound} of each drop.
+   *
+   * @param watchedKeys the nodes of all flows that the guard watches
+   */
+  void collectEstimates(
+      OutputSums sums, LiveCounts live, Set<Long> watchedKeys, LiveEstimate.Bound dropBound) {
+    // The live counts of these nodes include other ingestors' records, or other logic's results.
+    Set<String> confoundedIds = new HashSet<>(laterLogicIds);
+    confoundedIds.addAll(
+        NodePairs.collectDownstreamIds(
+            actual.getNodes(),
+            node ->
+                live.listTasks(node.nodeId()).stream()
+                    .flatMap(task -> task.inputLogIds().stream())
+                    .anyMatch(logId -> !watchedKeys.contains(FlowNode.getNodeKey(logId)))));
+    EstimatePair estimates =
+        new EstimatePair(expected, actual, nodePairs, live, confoundedIds, dropBound);
+    collectCounts(sums, estimates::getExpectedCount, estimates::getActualCount);
+  }
+
+  private void collectCounts(
+      OutputSums sums,
+      ToLongBiFunction<FlowNode, Measure> expectedCounts,
+      ToLongBiFunction<FlowNode, Measure> actualCounts) {
     Set<String> countedIds = new HashSet<>();
     for (FlowNode node : actual.getNodes()) {
       if (node.kind() == NodeKind.EMITTER && !isLaterNode(node.nodeId())) {
         countedIds.add(node.nodeId());
-        sums.addCounts(node.kind(), node.nodeId(), 0, actual.getCount(node, Measure.OUTPUT_ROWS));
+        sums.addCounts(
+            node.kind(), node.nodeId(), 0, actualCounts.applyAsLong(node, Measure.OUTPUT_ROWS));
       }
     }
     for (Pair pair : pairs) {
       sums.addCounts(
           pair.earlier().kind(),
           pair.getNodeId(),
-          expected.getCount(pair.earlier(), pair.measure())
+          expectedCounts.applyAsLong(pair.earlier(), pair.measure())
               + (long) (unpairedCount * earlierRatios.getOrDefault(pair, 0.0)),
-          countedIds.add(pair.getNodeId()) ? countSuccessor(actual, pair) : 0);
+          countedIds.add(pair.getNodeId()) && pair.current() != null
+              ? actualCounts.applyAsLong(pair.current(), pair.measure())
+              : 0);
     }
   }
 
+  /** Returns the emitters and windows whose sampled counts can differ from the live ones. */
+  Stream<String> streamStateDependentIds() {
+    return pairs.stream().filter(createStateTest()).map(Pair::getNodeId);
+  }
+
   /**
-   * Adds the sampled counts of each junction that feeds a judged emitter, and in which the change
-   * affects a filter that reads state.
+   * Returns the emitters and windows behind a step that selects by state, for which the change can
+   * select other records.
    */
-  void collectStateFilterCounts(Map<String, LiveDropCheck.Counts> countsByNodeId) {
-    List<FlowNode> nodes = actual.getNodes();
-    for (FlowNode node : nodes) {
-      List<JsonNode> steps = StateDependencies.listFilterSteps(nodes, node);
-      if (!steps.isEmpty()
-          && !node.holdsRows()
-          && !laterLogicIds.contains(node.nodeId())
-          && NodePairs.listDownstream(nodes, node::equals).stream()
-              .anyMatch(other -> pairs.stream().anyMatch(pair -> other.equals(pair.current())))
-          && expected.getNodes().stream()
-              .filter(earlier -> node.equals(nodePairs.findSuccessor(earlier)))
-              .noneMatch(earlier ->
-                  StateDependencies.listFilterSteps(expected.getNodes(), earlier).equals(steps))) {
-        countsByNodeId.merge(
-            node.nodeId(),
-            new LiveDropCheck.Counts(
-                actual.countUpstreamRows(node), actual.getCount(node, Measure.OUTPUT_ROWS)),
-            LiveDropCheck.Counts::add);
-      }
-    }
+  Stream<String> streamReselectedIds() {
+    Set<String> earlierIds = collectSelectedIds(expected);
+    Set<String> currentIds = collectSelectedIds(actual);
+    return pairs.stream()
+        .filter(pair ->
+            earlierIds.contains(pair.earlier().nodeId()) || currentIds.contains(pair.getNodeId()))
+        .filter(pair ->
+            pair.current() == null
+                || !StateDependencies.listSelectingLogic(expected.getNodes(), pair.earlier())
+                    .equals(
+                        StateDependencies.listSelectingLogic(actual.getNodes(), pair.current())))
+        .map(Pair::getNodeId);
+  }
+
+  /** Returns the junctions and relays whose live counts the estimates for {@code nodeIds} read. */
+  Stream<String> streamUpstreamIds(Set<String> nodeIds) {
+    Set<FlowNode> leaves = new HashSet<>();
+    actual.getNodes().stream().filter(node -> nodeIds.contains(node.nodeId())).forEach(leaves::add);
+    Set<FlowNode> earlierLeaves =
+        pairs.stream()
+            .filter(pair -> nodeIds.contains(pair.getNodeId()))
+            .map(Pair::earlier)
+            .collect(Collectors.toSet());
+    NodePairs.listUpstream(expected.getNodes(), earlierLeaves::contains).stream()
+        .map(nodePairs::findSuccessor)
+        .filter(Objects::nonNull)
+        .forEach(leaves::add);
+    return NodePairs.listUpstream(actual.getNodes(), leaves::contains).stream()
+        .filter(node -> node.kind() == NodeKind.JUNCTION || node.kind() == NodeKind.RELAY)
+        .map(FlowNode::nodeId);
+  }
+
+  Stream<Long> streamNodeKeys() {
+    return actual.getNodes().stream().map(FlowNode::nodeKey);
+  }
+
+  private Predicate<Pair> createStateTest() {
+    Set<String> earlierIds = LiveEstimate.findStateDependentIds(expected);
+    Set<String> currentIds = LiveEstimate.findStateDependentIds(actual);
+    return pair ->
+        earlierIds.contains(pair.earlier().nodeId()) || currentIds.contains(pair.getNodeId());
+  }
+
+  private static Set<String> collectSelectedIds(FlowTally version) {
+    return NodePairs.collectDownstreamIds(
+        version.getNodes(), node -> version.getSelections().containsKey(node.nodeId()));
   }
 
   @Override
@@ -395,10 +461,16 @@ final class FlowComparison implements AutoCloseable {
     }
   }
 
-  /** Tests the nodes upstream of {@code nodeId} that no later change has affected. */
-  private boolean hasDropBeforeLaterLogic(String nodeId, double maxDrop) {
+  /** Tests the nodes upstream of {@code nodeId} that neither state nor a later change affects. */
+  boolean hasDropBeforeState(String nodeId, double maxDrop) {
+    return unpairedCount == 0 && hasUpstreamDrop(nodeId, maxDrop, createStateTest().negate());
+  }
+
+  /** Tests the eligible nodes upstream of {@code nodeId} that no later change has affected. */
+  private boolean hasUpstreamDrop(String nodeId, double maxDrop, Predicate<Pair> isEligible) {
     return expected.getNodes().stream()
         .map(node -> new Pair(node, nodePairs.findSuccessor(node), Measure.OUTPUT_ROWS))
+        .filter(isEligible)
         .filter(pair ->
             !laterLogicIds.contains(pair.getNodeId()) && computeDrop(actual, pair) > maxDrop)
         .flatMap(pair ->

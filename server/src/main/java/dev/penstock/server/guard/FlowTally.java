@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ToDoubleBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +30,9 @@ import tools.jackson.databind.node.ObjectNode;
  * to one thread.
  */
 final class FlowTally implements AutoCloseable {
+  /** The route index for the outputs of all routes. */
+  static final int ALL_ROUTES = -1;
+
   private static final int COPY_PAGE_BYTES = 1 << 20;
 
   /** A junction with a window has the routes {@code default} and {@code late} first. */
@@ -40,13 +44,21 @@ final class FlowTally implements AutoCloseable {
     /** The sum of the field {@code recordCount} over a junction's outputs that are not late. */
     WINDOW_RECORDS,
     /** The records that reach a junction's window step, and are not late. */
-    WINDOW_INPUTS
+    WINDOW_INPUTS,
+    /** The records and windows on which a junction fails, including incomplete windows. */
+    FAILURES
   }
 
-  private record Counter(long nodeKey, Measure measure) {}
+  private record Counter(long nodeKey, Measure measure, int routeIndex) {
+    Counter(long nodeKey, Measure measure) {
+      this(nodeKey, measure, ALL_ROUTES);
+    }
+  }
 
   private final Function<FlowNode, Junction> junctions;
   private final List<FlowNode> nodes;
+  private final Map<String, FlowNode> nodesBySignature = new HashMap<>();
+  private final Map<String, StateDependencies.Selection> selections;
 
   /** The {@link #nodes}, and the probes of each window. */
   private final List<FlowNode> evaluatedNodes;
@@ -59,6 +71,8 @@ final class FlowTally implements AutoCloseable {
   FlowTally(Function<FlowNode, Junction> junctions, List<FlowNode> nodes) {
     this.junctions = junctions;
     this.nodes = nodes;
+    nodes.forEach(node -> nodesBySignature.put(node.signature(), node));
+    selections = StateDependencies.findSelections(nodes);
     evaluatedNodes =
         Stream.concat(
                 nodes.stream(),
@@ -79,6 +93,11 @@ final class FlowTally implements AutoCloseable {
     return nodes;
   }
 
+  /** Returns {@link StateDependencies#findSelections} of the nodes. */
+  Map<String, StateDependencies.Selection> getSelections() {
+    return selections;
+  }
+
   boolean acceptsSchema(Records records) {
     return nodes.isEmpty()
         || records.batch().schema().findMismatch(nodes.getFirst().outputSchema()) == null;
@@ -86,17 +105,32 @@ final class FlowTally implements AutoCloseable {
 
   /** Held rows count as released. */
   long getCount(FlowNode node, Measure measure) {
-    Counter counter = new Counter(node.nodeKey(), measure);
-    return counts.getOrDefault(counter, 0L) + heldCounts.getOrDefault(counter, 0L);
+    return getCount(new Counter(node.nodeKey(), measure));
   }
 
-  /** Returns the outputs of the inputs of {@code node}, including those of their other routes. */
-  long countUpstreamRows(FlowNode node) {
-    return nodes.stream()
-        .filter(other ->
-            node.inputs().stream().anyMatch(input -> input.signature().equals(other.signature())))
-        .mapToLong(other -> getCount(other, Measure.OUTPUT_ROWS))
-        .sum();
+  long getRouteCount(FlowNode node, int routeIndex) {
+    return getCount(new Counter(node.nodeKey(), Measure.OUTPUT_ROWS, routeIndex));
+  }
+
+  /** Sums the {@code outputs} of the node and route index of each input of {@code node}. */
+  double sumInputs(FlowNode node, ToDoubleBiFunction<FlowNode, Integer> outputs) {
+    double sum = 0;
+    for (FlowNode.Input input : node.inputs()) {
+      FlowNode source = nodesBySignature.get(input.signature());
+      if (source != null) {
+        sum +=
+            outputs.applyAsDouble(
+                source,
+                input.route() == null
+                    ? FlowTally.ALL_ROUTES
+                    : source.routeNames().indexOf(input.route()));
+      }
+    }
+    return sum;
+  }
+
+  private long getCount(Counter counter) {
+    return counts.getOrDefault(counter, 0L) + heldCounts.getOrDefault(counter, 0L);
   }
 
   long getStateBytes() {
@@ -202,6 +236,11 @@ final class FlowTally implements AutoCloseable {
         Batch batch = output.records().batch();
         sums.merge(
             new Counter(node.nodeKey(), Measure.OUTPUT_ROWS), (long) batch.rowCount(), Long::sum);
+        sums.merge(
+            new Counter(node.nodeKey(), Measure.FAILURES),
+            (long) output.failures().size(),
+            Long::sum);
+        countRoutes(node, output, sums);
         if (hasRecordCount(node)) {
           sums.merge(
               new Counter(node.nodeKey(), Measure.WINDOW_RECORDS),
@@ -223,6 +262,17 @@ final class FlowTally implements AutoCloseable {
             -selectRows(windowed, true).count(),
             Long::sum);
       }
+    }
+  }
+
+  private static void countRoutes(FlowNode node, Junction.Output output, Map<Counter, Long> sums) {
+    byte[] routes = output.routes();
+    int rowCount = node.kind() == NodeKind.JUNCTION ? output.records().getRowCount() : 0;
+    for (int row = 0; row < rowCount; row++) {
+      sums.merge(
+          new Counter(node.nodeKey(), Measure.OUTPUT_ROWS, routes == null ? 0 : routes[row]),
+          1L,
+          Long::sum);
     }
   }
 

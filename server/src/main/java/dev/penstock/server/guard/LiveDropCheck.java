@@ -1,77 +1,98 @@
 package dev.penstock.server.guard;
 
+import com.google.common.collect.Maps;
 import dev.penstock.control.api.ControlClient;
 import dev.penstock.control.api.Job;
 import dev.penstock.engine.api.Inspector;
-import dev.penstock.graph.NodeKind;
+import dev.penstock.server.guard.LiveEstimate.Bound;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
 /**
- * Checks that the samples represent the junctions whose edited filters read state: the live
- * junction must not pass a much smaller share of its inputs than it does on temporary state.
+ * Checks the counts that depend on temporary state against those of the live junctions. The samples
+ * decide only if the {@link LiveEstimate}s give the same verdict at their least favorable bounds.
+ *
+ * @param executor the one to which the {@code comparisons} are confined
  */
-record LiveDropCheck(ControlClient control, Inspector inspector, Job.WatchChange job) {
-  private static final String AMBIGUITY =
-      "the samples ran on temporary state, so its outputs without the change are unknown";
+record LiveDropCheck(
+    ControlClient control,
+    Inspector inspector,
+    Executor executor,
+    Job.WatchChange job,
+    List<FlowComparison> comparisons) {
+  private static final String UNCONFIRMED =
+      "the samples ran on temporary state, and the counts of the live junctions do not confirm that";
+  private static final String UNEXCLUDED =
+      "that is only an upper bound from the counts of the live junctions, because the samples ran on temporary state";
 
-  record Counts(long inputCount, long outputCount) {
-    Counts add(Counts other) {
-      return new Counts(inputCount + other.inputCount, outputCount + other.outputCount);
-    }
+  /** Returns the findings for the sampled {@code dropsByNodeId}. */
+  CompletableFuture<List<Finding>> confirmDrops(Map<String, Finding> dropsByNodeId) {
+    return readCounts(dropsByNodeId.keySet())
+        .thenApplyAsync(
+            live -> {
+              Set<String> certainIds = describeDrops(live, Bound.LOWER, job.isLast()).keySet();
+              Set<String> possibleIds = describeDrops(live, Bound.UPPER, job.isLast()).keySet();
+              List<Finding> findings = new ArrayList<>();
+              dropsByNodeId.forEach((nodeId, drop) ->
+                  findings.add(
+                      certainIds.contains(nodeId)
+                              || (possibleIds.contains(nodeId) && hasDropBeforeState(nodeId))
+                          ? drop
+                          : new Finding(drop.description(), UNCONFIRMED)));
+              return findings;
+            },
+            executor);
   }
 
-  CompletableFuture<List<Finding>> checkJunctions(Map<String, Counts> sampledCountsByNodeId) {
+  /** Returns a finding for each drop that the live state can have, except at {@code deletedIds}. */
+  CompletableFuture<List<Finding>> findPossibleDrops(List<String> deletedIds) {
+    Set<String> nodeIds =
+        comparisons.stream()
+            .flatMap(FlowComparison::streamReselectedIds)
+            .filter(nodeId -> !deletedIds.contains(nodeId))
+            .collect(Collectors.toSet());
+    return nodeIds.isEmpty()
+        ? CompletableFuture.completedFuture(List.of())
+        : readCounts(nodeIds)
+            .thenApplyAsync(
+                live ->
+                    describeDrops(live, Bound.UPPER, false).entrySet().stream()
+                        .filter(drop -> nodeIds.contains(drop.getKey()))
+                        .map(drop -> new Finding(drop.getValue(), UNEXCLUDED))
+                        .toList(),
+                executor);
+  }
+
+  private boolean hasDropBeforeState(String nodeId) {
+    return comparisons.stream()
+        .anyMatch(comparison -> comparison.hasDropBeforeState(nodeId, job.maxOutputDrop()));
+  }
+
+  private Map<String, String> describeDrops(LiveCounts live, Bound bound, boolean isExact) {
+    Set<Long> watchedKeys =
+        comparisons.stream().flatMap(FlowComparison::streamNodeKeys).collect(Collectors.toSet());
     OutputSums sums = new OutputSums();
-    CompletableFuture<?> checks = CompletableFuture.allOf();
-    for (Map.Entry<String, Counts> entry : sampledCountsByNodeId.entrySet()) {
-      Counts sampled = entry.getValue();
-      checks =
-          checks.thenCombine(
-              RejectionCheck.readTasks(control, inspector, entry.getKey()),
-              (_, tasks) -> {
-                Counts live = sumCounts(tasks, entry.getKey());
-                // Samples without an output show nothing, so the live share before the change
-                // counts.
-                Counts reference =
-                    sampled.outputCount() > 0 ? sampled : sumEarlierCounts(tasks, entry.getKey());
-                double share =
-                    (double) reference.outputCount() / Math.max(1, reference.inputCount());
-                sums.addCounts(
-                    NodeKind.EMITTER,
-                    entry.getKey(),
-                    (long) (share * live.inputCount()),
-                    live.outputCount());
-                return sums;
-              });
-    }
-    return checks.thenApply(_ ->
-        sums.describeDrops(job.maxOutputDrop(), false).values().stream()
-            .map(drop -> new Finding(drop, AMBIGUITY))
-            .toList());
+    comparisons.forEach(comparison -> comparison.collectEstimates(sums, live, watchedKeys, bound));
+    return sums.describeDrops(job.maxOutputDrop(), isExact);
   }
 
-  private Counts sumEarlierCounts(List<Inspector.TaskStatus> tasks, String nodeId) {
-    Counts later = sumCounts(tasks, nodeId);
-    return tasks.stream()
-        .filter(task -> task.nodeId().equals(nodeId))
-        .map(task -> new Counts(task.inputCount(), task.outputCount()))
-        .reduce(new Counts(-later.inputCount(), -later.outputCount()), Counts::add);
-  }
-
-  /** Sums the records of the guarded revision and of later ones. */
-  private Counts sumCounts(List<Inspector.TaskStatus> tasks, String nodeId) {
-    return tasks.stream()
-        .filter(task -> task.nodeId().equals(nodeId))
-        .flatMap(task ->
-            task.revisionStarts().stream()
-                .filter(start -> start.revision() >= job.revision())
-                .limit(1)
-                .map(start ->
-                    new Counts(
-                        task.inputCount() - start.inputCount(),
-                        task.outputCount() - start.outputCount())))
-        .reduce(new Counts(0, 0), Counts::add);
+  private CompletableFuture<LiveCounts> readCounts(Set<String> nodeIds) {
+    Map<String, CompletableFuture<List<Inspector.TaskStatus>>> answers = new TreeMap<>();
+    comparisons.stream()
+        .flatMap(comparison -> comparison.streamUpstreamIds(nodeIds))
+        .forEach(nodeId ->
+            answers.computeIfAbsent(
+                nodeId, _ -> RejectionCheck.readTasks(control, inspector, nodeId)));
+    return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ ->
+            new LiveCounts(
+                job.revision(), Map.copyOf(Maps.transformValues(answers, Future::resultNow))));
   }
 }

@@ -85,6 +85,11 @@ final class LiveFailureCheck {
     return progress.checkCursors(flows);
   }
 
+  /** Returns whether {@link #checkProgress} has found the junctions past the duration's records. */
+  boolean hasPassedEnd() {
+    return progress.hasPassedEnd();
+  }
+
   @Nullable Finding getFinding() {
     return finding;
   }

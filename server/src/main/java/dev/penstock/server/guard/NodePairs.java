@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the current node that continues each node of one ingestor's flows without a change. */
@@ -68,6 +69,23 @@ final class NodePairs {
       }
     }
     return downstream;
+  }
+
+  static Set<String> collectDownstreamIds(List<FlowNode> nodes, Predicate<FlowNode> isRoot) {
+    return listDownstream(nodes, isRoot).stream().map(FlowNode::nodeId).collect(Collectors.toSet());
+  }
+
+  /** Returns the {@code nodes} for which {@code isLeaf} holds, and those upstream, last first. */
+  static List<FlowNode> listUpstream(List<FlowNode> nodes, Predicate<FlowNode> isLeaf) {
+    Set<String> signatures = new HashSet<>();
+    List<FlowNode> upstream = new ArrayList<>();
+    for (FlowNode node : nodes.reversed()) {
+      if (isLeaf.test(node) || signatures.contains(node.signature())) {
+        node.inputs().forEach(input -> signatures.add(input.signature()));
+        upstream.add(node);
+      }
+    }
+    return upstream;
   }
 
   static FlowNode getNode(List<FlowNode> nodes, String nodeId) {

@@ -147,7 +147,7 @@ record RejectionCheck(ControlClient control, Inspector inspector, Job.WatchChang
             .findFirst()
             .orElse(
                 new Inspector.RevisionStart(
-                    revision, task.outputCount(), task.failureCount(), task.inputCount()));
+                    revision, task.outputCount(), task.failureCount(), null));
     return new SinkCounts(start.outputCount() + start.failureCount(), start.failureCount());
   }
 

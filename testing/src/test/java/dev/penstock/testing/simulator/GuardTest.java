@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -450,7 +450,7 @@ class GuardTest {
         appendAndWait(
             applyGuarded("5s", createChainNode(0, COUNT + ", {'filter': 'state.count > 10000'}")));
 
-    expectFailure("guards10-5", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.REVERTED));
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
   }
 
   @Test
@@ -486,7 +486,135 @@ class GuardTest {
     Guard guard = appendAndWait(applyGuarded("5s", createNode("p.n0", junction.formatted(10_000))));
 
     assertThat(cluster.getOutputs()).hasSize(15_000);
-    expectFailure("J27", () -> assertThat(guard.state()).isNotEqualTo(Guard.State.PASSED));
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
+  }
+
+  static Stream<Arguments> listChangesBehindState() {
+    String above = COUNT + ", {'filter': 'state.count > 10000'}";
+    String below = COUNT + ", {'filter': 'state.count < 10000'}";
+    String always = COUNT + ", {'filter': 'state.count > 0'}";
+    String sort = ", {'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1s'}}";
+    String deduplicate = "{'deduplicate': {'fields': ['value'], 'within': '1h'}}";
+    String smallDrop = "{'filter': 'value >= 5'}";
+    String fullWindows = ", {'filter': 'recordCount > 10000'}";
+    return Stream.of(
+        createChainCase(Guard.State.FAILED, COUNT + sort, below + sort),
+        createChainCase(Guard.State.FAILED, COUNT + sort, above + sort),
+        createChainCase(
+            Guard.State.REVERTED, always + sort + ";" + PASS, always + sort + ";" + BAD_FILTER),
+        createChainCase(Guard.State.FAILED, COUNT + ", " + WINDOW, below + ", " + WINDOW),
+        createChainCase(Guard.State.FAILED, COUNT + ", " + WINDOW, above + ", " + WINDOW),
+        createChainCase(Guard.State.FAILED, WINDOW, WINDOW + fullWindows),
+        createChainCase(
+            Guard.State.REVERTED, WINDOW + fullWindows, BAD_FILTER + ", " + WINDOW + fullWindows),
+        // The live junction has no output with or without the change.
+        createChainCase(Guard.State.FAILED, below, below + ", " + BAD_FILTER),
+        createChainCase(Guard.State.FAILED, below + ";" + PASS, below + ";" + BAD_FILTER),
+        // The samples have the same few outputs with and without the change.
+        createChainCase(
+            Guard.State.FAILED,
+            COUNT + ", {'filter': 'state.count > 10000 || value >= 95'}",
+            COUNT + ", " + BAD_FILTER),
+        createChainCase(Guard.State.FAILED, above + ";" + PASS, above + ";" + BAD_FILTER),
+        createChainCase(Guard.State.PASSED, above + ";" + PASS, above + ";" + smallDrop),
+        createChainCase(Guard.State.REVERTED, always + ";" + PASS, always + ";" + BAD_FILTER),
+        createChainCase(Guard.State.PASSED, always + ";" + PASS, always + ";" + smallDrop),
+        createChainCase(Guard.State.REVERTED, always, always + ", " + BAD_FILTER),
+        createChainCase(Guard.State.PASSED, always, always + ", " + smallDrop),
+        createChainCase(
+            Guard.State.REVERTED,
+            PASS + ";" + always + ", " + WINDOW,
+            BAD_FILTER + ";" + always + ", " + WINDOW),
+        createChainCase(
+            Guard.State.FAILED, COUNT, COUNT + ", {'set': {'rate': '1 / (state.count / 20000)'}}"),
+        // Only the live state has the values from 0 to 99.
+        createChainCase(
+            Guard.State.FAILED, deduplicate + ";" + PASS, deduplicate + ";" + BAD_FILTER));
+  }
+
+  /** A semicolon separates the steps of two junctions. */
+  private static Arguments createChainCase(Guard.State expectedState, String before, String after) {
+    return Arguments.of(before.split(";"), after.split(";"), expectedState);
+  }
+
+  /** The live count is above 30,000, and the temporary one starts from one sample. */
+  @ParameterizedTest
+  @MethodSource("listChangesBehindState")
+  void decidesBehindStateOnlyIfTheLiveCountsAgree(
+      String[] before, String[] after, Guard.State expectedState) {
+    createChain(before);
+    appendValues(0, 100);
+    for (int count = 0; count < 6; count++) {
+      appendKey("k", 5000);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+
+    Guard guard =
+        appendAndWait(
+            applyGuarded(
+                "5s",
+                IntStream.range(0, after.length)
+                    .mapToObj(index -> createChainNode(index, after[index]))
+                    .toArray(Operation[]::new)));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  /** The route has a tenth of the records, so a ratio to all of them would hide the drop. */
+  @ParameterizedTest
+  @CsvSource({"state.count < 10000 || value < 3, FAILED", "state.count > 0, PASSED"})
+  void checksAFilterOnStateBehindARoute(String condition, Guard.State expectedState) {
+    String counter = "'kind': 'junction', 'inputs': ['n0:low'], 'steps': [%s]";
+    createChain(PASS, COUNT);
+    cluster.applyChange(
+        List.of(
+            createNode(
+                "p.n0",
+                "'kind': 'junction', 'inputs': ['in'], 'routes': [{'name': 'low', 'when': 'value < 10'}]"),
+            createNode("p.n1", counter.formatted(COUNT))));
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+    ChangeView change =
+        applyGuarded(
+            "10s",
+            createNode("p.n1", counter.formatted(COUNT + ", {'filter': '" + condition + "'}")));
+
+    for (int count = 0; count < 10; count++) {
+      appendValues(0, 100);
+    }
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  /** The live counts of {@code p.n1} are mostly those of an ingestor outside the scope. */
+  @Test
+  void distrustsLiveCountsThatIncludeAnotherIngestor() {
+    String step = "{'set': {'limit': '%d'}}";
+    createChain(step.formatted(1_000_000), PASS);
+    cluster.applyChange(
+        List.of(
+            createNode("p.other", INGESTOR),
+            createNode(
+                "p.feed",
+                "'kind': 'junction', 'inputs': ['other'], 'steps': [%s]"
+                    .formatted(step.formatted(1_000_000))),
+            createNode(
+                "p.n1",
+                "'kind': 'junction', 'inputs': ['n0', 'feed'], 'steps': [%s, {'filter': 'state.count < limit'}]"
+                    .formatted(COUNT))));
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+    ChangeView change = applyGuarded("5s", createChainNode(0, step.formatted(10_000)));
+    appendValues(0, 100);
+    ingestorId = "p.other";
+
+    appendKey("k", 5000);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
   }
 
   /** The last junction fails on the value 0, or on the first record of a key. */
