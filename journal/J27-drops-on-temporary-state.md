@@ -1,9 +1,9 @@
-# J27, guards10-3, guards10-5: a guard judged drops on temporary state
+# J27, guards10-3, guards10-5, ops11-3: a guard judged drops on temporary state
 
-**Found by** a review of the documented limits, and an independent test of [the earlier fixes](guards10-filters-on-state.md).
+**Found by** a review of the documented limits, and independent tests of [the earlier fixes](guards10-filters-on-state.md).
 
 **Symptom.** A guard passed a route on a long-lived count that took every record, and a filter on it behind a route. It reverted a filter that only the temporary count failed.
-The same held for a filter on a window's aggregates, for `deduplicate`, and for a step that failed only on temporary state.
+The same held for a filter on a window's aggregates, for `deduplicate`, and for a step that failed only on temporary state. After a failover, missing counts passed for "no output before the change".
 
 **Cause.** The live check knew only a junction's last `filter`, had no counts by route, and could prevent a pass but not a revert.
 
@@ -13,7 +13,7 @@ The same held for a filter on a window's aggregates, for `deduplicate`, and for 
 **Failed attempts.** The live ratio from before the change is an average over an older state, and confirmed a false revert; it now counts only if the samples have it too.
 The live ratio of a sort includes the rows that it held at the change, and confirmed a false pass. A copy of the live state was not built: it can be larger than the heap, and is ahead of the sampled records.
 
-**Tests.** `GuardTest.decidesBehindStateOnlyIfTheLiveCountsAgree`, `checksAFilterOnStateBehindARoute`, `distrustsLiveCountsThatIncludeAnotherIngestor`, and the former expected failures
+**Tests.** `GuardTest.decidesBehindStateOnlyIfTheLiveCountsAgree`, `checksAFilterOnStateBehindARoute`, `reportsADropOnLongLivedStateAfterAFailover`, `distrustsLiveCountsThatIncludeAnotherIngestor`, and the former expected failures
 `reportsARouteThatOnlyLongLivedStateTakes` and `revertsNoFilterThatOnlyTemporaryStateFails`.
 
 **Cost.** A junction with routes reads one byte for each output. More guards on stateful paths end as `failed`, above all where one junction selects by state and has a `window` or `sort`.

@@ -426,6 +426,24 @@ class GuardTest {
     assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
   }
 
+  /** The new primary has no counts from before the change. */
+  @Test
+  void reportsADropOnLongLivedStateAfterAFailover() {
+    String steps = COUNT + ", {'filter': 'state.count > %d'}";
+    createChain(steps.formatted(10_000));
+    for (int count = 0; count < 3; count++) {
+      appendKey("k", 5000);
+    }
+    ChangeView change = applyGuarded("20s", createChainNode(0, steps.formatted(500_000)));
+    cluster.simulation.getServer(cluster.getNode("p.n0").instances().getFirst().primary()).kill();
+    cluster.simulation.runFor(Duration.ofSeconds(8));
+
+    Guard guard = appendAndWait(change);
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
+    assertThat(guard.reason()).contains("p.out lost 100%");
+  }
+
   @Test
   void passesAnUnreadEditBeforeAFilterOnLongLivedState() {
     String steps = COUNT + ", {'set': {'note': '%d'}}, {'filter': 'state.count < 10000'}";
