@@ -203,11 +203,6 @@ public final class Planner {
       if (!delta.equals(resolved)) {
         transition = graph.apply(delta);
       }
-      List<GraphNode> sharingEmitters = SharedRows.updateEmitters(transition.graph(), delta);
-      if (!sharingEmitters.isEmpty()) {
-        delta = delta.withUpserts(sharingEmitters);
-        transition = graph.apply(delta);
-      }
       List<GraphNode> redirected =
           edits.redirectsBacklog() ? delta.redirectOldEmitters(graph) : List.of();
       Graph redirectedGraph =
@@ -250,6 +245,11 @@ public final class Planner {
               .collect(Collectors.toSet());
       if (!repartitioned.isEmpty()) {
         delta = delta.withUpserts(repartitioned);
+        transition = graph.apply(delta);
+      }
+      List<GraphNode> sharingEmitters = SharedRows.updateEmitters(transition, delta);
+      if (!sharingEmitters.isEmpty()) {
+        delta = delta.withUpserts(sharingEmitters);
         transition = graph.apply(delta);
       }
       StreamEffects streams =
@@ -306,6 +306,7 @@ public final class Planner {
       sink.asObject().remove(SinkConnection.FORMER_RESETS_PROPERTY);
       sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
       sink.asObject().remove(SinkConnection.FORMER_UNSHARED_PROPERTY);
+      sink.asObject().remove(SinkConnection.ROW_WRITERS_PROPERTY);
     }
     JsonNode definition =
         GraphJson.MAPPER.readTree(emitter.logicJson()).asObject().set("sink", sink);

@@ -1,26 +1,42 @@
 package dev.penstock.graph;
 
 import static dev.penstock.core.connector.SinkConnection.FORMER_UNSHARED_PROPERTY;
+import static dev.penstock.core.connector.SinkConnection.ROW_WRITERS_PROPERTY;
 import static dev.penstock.core.connector.SinkConnection.UNSHARED_FIELDS_PROPERTY;
 
 import dev.penstock.core.data.Field;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Tells each emitter with {@code upsertKey} whether it shares its table, and which of its columns
- * another emitter of that table does not write. A backlog can be of any earlier revision, so no
- * such column is forgotten.
+ * another emitter of that table does not write, and which ids that emitter has. A backlog can be of
+ * any earlier revision, so no such column or emitter is forgotten.
  */
 public final class SharedRows {
   private SharedRows() {}
 
-  /** Returns the emitters of {@code graph} whose sinks need an update after {@code delta}. */
-  static List<GraphNode> updateEmitters(Graph graph, GraphDelta delta) {
-    List<GraphNode> edited = delta.upserts().stream().filter(SharedRows::hasUpsertKey).toList();
+  /** Returns the emitters whose sinks need an update after the {@code transition} of {@code delta}. */
+  static List<GraphNode> updateEmitters(Graph.Transition transition, GraphDelta delta) {
+    Graph graph = transition.graph();
+    Stream<GraphNode> emittersInScope =
+        transition.flowChanges().stream()
+            .filter(change -> change.newNode() != null && change.newNode().destination() != null)
+            .map(FlowChange::nodeKey)
+            .distinct()
+            .map(graph::getNodeByKey);
+    List<GraphNode> edited =
+        Stream.concat(delta.upserts().stream(), emittersInScope)
+            .filter(SharedRows::hasUpsertKey)
+            .toList();
     if (edited.isEmpty()) {
       return List.of();
     }
@@ -31,6 +47,7 @@ public final class SharedRows {
             .filter(SharedRows::hasUpsertKey)
             .toList();
     List<GraphNode> updated = new ArrayList<>();
+    Map<Flow, Set<String>> endingsByFlow = new HashMap<>();
     for (GraphNode emitter : emitters) {
       List<GraphNode> others =
           emitters.stream()
@@ -53,6 +70,7 @@ public final class SharedRows {
       stored.path(UNSHARED_FIELDS_PROPERTY).propertyNames().stream()
           .filter(name -> !expected.path(UNSHARED_FIELDS_PROPERTY).has(name))
           .forEach(name -> expected.withObjectProperty(FORMER_UNSHARED_PROPERTY).put(name, true));
+      others.forEach(other -> addRowWriter(graph, emitter, other, expected, endingsByFlow));
       if (!expected.equals(stored)) {
         updated.add(
             emitter.withSink(
@@ -63,10 +81,55 @@ public final class SharedRows {
     return updated;
   }
 
+  /** Adds the ids of {@code other} and the unshared fields that it lacks to {@code emitter}'s {@code sink}. */
+  private static void addRowWriter(
+      Graph graph,
+      GraphNode emitter,
+      GraphNode other,
+      ObjectNode sink,
+      Map<Flow, Set<String>> endingsByFlow) {
+    List<String> missingNames =
+        Stream.of(UNSHARED_FIELDS_PROPERTY, FORMER_UNSHARED_PROPERTY)
+            .flatMap(property -> sink.path(property).propertyNames().stream())
+            .filter(name -> other.inputSchema().indexOf(name) < 0)
+            .toList();
+    Map<Long, Flow> ownFlows = graph.getFlows(emitter.nodeId());
+    for (Flow flow : graph.getFlows(other.nodeId()).values()) {
+      String ingestorKey = Long.toString(flow.getIngestorKey());
+      if (ownFlows.containsKey(flow.getIngestorKey())
+          || sink.path(ROW_WRITERS_PROPERTY).has(ingestorKey)) {
+        ObjectNode writers =
+            sink.withObjectProperty(ROW_WRITERS_PROPERTY).withObjectProperty(ingestorKey);
+        for (String ending : findEndings(flow, endingsByFlow)) {
+          ObjectNode missing = writers.withObjectProperty(ending);
+          missingNames.forEach(name -> missing.put(name, true));
+        }
+      }
+    }
+  }
+
+  /** Returns the last assigned suffix of each path of {@code flow}, which is empty without one. */
+  private static Set<String> findEndings(Flow flow, Map<Flow, Set<String>> endingsByFlow) {
+    Set<String> endings = endingsByFlow.get(flow);
+    if (endings == null) {
+      List<Flow> sources = flow.getInputs();
+      endings = new TreeSet<>(sources.isEmpty() ? Set.of("") : Set.of());
+      for (int index = 0; index < sources.size(); index++) {
+        String suffix = flow.getNode().inputs().get(index).idSuffix();
+        endings.addAll(
+            suffix.isEmpty()
+                ? findEndings(sources.get(index), endingsByFlow)
+                : Set.of(suffix.substring(suffix.lastIndexOf('/'))));
+      }
+      endingsByFlow.put(flow, endings);
+    }
+    return endings;
+  }
+
   /** Returns {@code sink} with the fields that {@code old} has, so that it can equal its sink. */
   static JsonNode retainFields(JsonNode sink, GraphNode old) {
     ObjectNode fields =
-        readSink(old).asObject().retain(UNSHARED_FIELDS_PROPERTY, FORMER_UNSHARED_PROPERTY);
+        readSink(old).asObject().retain(UNSHARED_FIELDS_PROPERTY, FORMER_UNSHARED_PROPERTY, ROW_WRITERS_PROPERTY);
     return fields.isEmpty() || !sink.has("upsertKey")
         ? sink
         : sink.asObject().deepCopy().setAll(fields);

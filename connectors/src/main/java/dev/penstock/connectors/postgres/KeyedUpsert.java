@@ -53,16 +53,18 @@ final class KeyedUpsert {
             ? order.formatNewerReplay()
             : "NOT (%s)".formatted(order.formatStaleDelivery());
     // An older record still sets the columns that the writer of the newer one may lack.
-    JsonNode formerUnshared = sink.readValue(SinkConnection.FORMER_UNSHARED_PROPERTY);
-    boolean comparesColumns =
-        (order.hasUnsharedFields() || !formerUnshared.isEmpty()) && !chunk.isReplay();
+    RowWriters writers = new RowWriters(sink, chunk);
+    boolean comparesColumns = writers.hasUnsharedFields() && !chunk.isReplay();
     String assignments =
         table.listUpdatedNames(written).stream()
                 .map(name ->
-                    (comparesColumns && !unsharedFields.has(name) && !formerUnshared.has(name)
-                            ? "%1$s = CASE WHEN %2$s THEN excluded.%1$s ELSE t.%1$s END"
+                    (comparesColumns
+                            ? "%1$s = CASE WHEN %2$s OR %3$s THEN excluded.%1$s ELSE t.%1$s END"
                             : "%1$s = excluded.%1$s")
-                        .formatted(PostgresSettings.quoteIdentifier(name), condition))
+                        .formatted(
+                            PostgresSettings.quoteIdentifier(name),
+                            condition,
+                            writers.formatMayLackField(name)))
                 .collect(Collectors.joining(", "))
             + TargetTable.joinColumns(resetNames, ", ? = DEFAULT", "");
     for (String filter : listRowFilters(connection, table, order, chunk)) {

@@ -30,6 +30,13 @@ public interface SinkConnection {
   String FORMER_UNSHARED_PROPERTY = "formerUnsharedFields";
 
   /**
+   * The property of a stored sink that identifies the other emitters of its table by a row's {@code
+   * _id}. For each ingestor key and last assigned suffix (or the empty string), it has an object
+   * whose keys are the unshared fields that an emitter of such ids lacks or has lacked.
+   */
+  String ROW_WRITERS_PROPERTY = "rowWriters";
+
+  /**
    * The property of a stored sink that lists its earlier values of {@code upsertKey}, latest first.
    */
   String FORMER_KEYS_PROPERTY = "formerUpsertKeys";

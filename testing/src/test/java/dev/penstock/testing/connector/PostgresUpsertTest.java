@@ -186,20 +186,50 @@ class PostgresUpsertTest {
     sink.close();
   }
 
-  /** A third emitter lacks {@code wh}, but the writer of the row has it. */
+  /** The emitter with the suffix /p.alarms lacks {@code wh}, and /p.new is unknown. */
+  @ParameterizedTest
+  @CsvSource({
+    "no_suffix, '', 230",
+    "step_suffixes, /0/late/w~1.2/@z, 230",
+    "emitter_suffix, /3/p.highs, 230",
+    "input_suffix, /p.highs/3, 230",
+    "narrow_writer, /p.highs/p.alarms, 190",
+    "unknown_writer, /p.new, 190"
+  })
+  void keepsTheNewerValueOnlyIfTheWriterOfTheRowHasTheField(
+      String table, String suffix, int expectedValue) throws Exception {
+    SinkConnection sink = openSharedSink(table);
+    server.execute(
+        "INSERT INTO %s (_id, meter, wh) VALUES ('1-9%s', 'a', 230)".formatted(table, suffix));
+
+    deliverRecords(sink, createRecords(3, "/p.lows", 190, 1), false);
+
+    assertThat(readRows(table)).isEqualTo("1-9" + suffix + " " + expectedValue);
+    sink.close();
+  }
+
   @Test
-  void keepsTheNewerValueOfAFieldThatTwoOfThreeEmittersHave() throws Exception {
-    openSink("overlap", "meter").close();
-    ObjectNode definition = defineEmitter("overlap", "meter").get("sink").asObject();
-    definition.putObject(SinkConnection.UNSHARED_FIELDS_PROPERTY).put("wh", true);
-    SinkConnection sink = registry.openSink("out", definition);
+  void keepsTheNewerValueAfterAnEmitterWithoutTheFieldHasWrittenTheRow() throws Exception {
+    SinkConnection sink = openSharedSink("overlap");
     deliverRecords(sink, createRecords(9, "", 230, 1), false);
+    server.execute("UPDATE overlap SET _id = '1-10/p.alarms'");
 
     deliverRecords(sink, createRecords(3, "/p.lows", 190, 1), false);
 
     String rows = readRows("overlap");
     sink.close();
-    KnownBugs.expectFailure("guards10-1", () -> assertThat(rows).isEqualTo("1-9 230"));
+    KnownBugs.expectFailure("guards10-1", () -> assertThat(rows).endsWith(" 230"));
+  }
+
+  private SinkConnection openSharedSink(String table) throws Exception {
+    openSink(table, "meter").close();
+    ObjectNode definition = defineEmitter(table, "meter").get("sink").asObject();
+    definition.putObject(SinkConnection.UNSHARED_FIELDS_PROPERTY).put("wh", true);
+    ObjectNode writers = definition.putObject(SinkConnection.ROW_WRITERS_PROPERTY).putObject("0");
+    writers.putObject("");
+    writers.putObject("/p.highs");
+    writers.putObject("/p.alarms").put("wh", true);
+    return registry.openSink("out", definition);
   }
 
   @Test
