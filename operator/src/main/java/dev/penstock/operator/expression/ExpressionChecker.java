@@ -202,6 +202,15 @@ final class ExpressionChecker {
           && arguments.size() == 1
           && inferType(arguments.getFirst()).equals(SimpleType.STRING)) {
         wrapNode(arguments.getFirst(), InternalFunctions.ROUND_DURATION_TEXT);
+      } else if (List.of("_+_", "_-_").contains(call.function())
+          && arguments.stream()
+              .allMatch(operand -> inferType(operand).equals(SimpleType.DURATION))) {
+        node.setCall(
+            CelMutableCall.create(
+                call.function().equals("_+_")
+                    ? InternalFunctions.ADD_DURATIONS
+                    : InternalFunctions.SUBTRACT_DURATIONS,
+                arguments));
       }
     } else if (LIST_WRITERS.contains(call.function())) {
       Stream.concat(Stream.of(target), arguments.stream())

@@ -44,6 +44,11 @@ final class InternalFunctions {
   /** Rounds towards zero to seconds. cel-java rounds a negative duration down before it divides. */
   static final String TRUNCATE_DURATION = "@truncateDuration";
 
+  /** In cel-java, {@code +} and {@code -} fail if the resulting duration is a negative fraction. */
+  static final String ADD_DURATIONS = "@addDurations";
+
+  static final String SUBTRACT_DURATIONS = "@subtractDurations";
+
   private static final Pattern LONG_FRACTION =
       Pattern.compile("(?<![0-9.])([0-9]{0,20}\\.[0-9]{7,40})[0-9]*+(ns|us|µs|ms|s|m|h)");
 
@@ -69,7 +74,11 @@ final class InternalFunctions {
               SimpleType.STRING,
               SimpleType.INT),
           declareFunction(ROUND_DURATION_TEXT, SimpleType.STRING, SimpleType.STRING),
-          declareFunction(TRUNCATE_DURATION, SimpleType.DURATION, SimpleType.DURATION));
+          declareFunction(TRUNCATE_DURATION, SimpleType.DURATION, SimpleType.DURATION),
+          declareFunction(
+              ADD_DURATIONS, SimpleType.DURATION, SimpleType.DURATION, SimpleType.DURATION),
+          declareFunction(
+              SUBTRACT_DURATIONS, SimpleType.DURATION, SimpleType.DURATION, SimpleType.DURATION));
 
   static final List<CelFunctionBinding> BINDINGS =
       List.of(
@@ -95,7 +104,10 @@ final class InternalFunctions {
               String.class,
               text -> LONG_FRACTION.matcher(text).replaceAll(InternalFunctions::formatNanos)),
           CelFunctionBinding.from(
-              TRUNCATE_DURATION, Duration.class, value -> value.truncatedTo(ChronoUnit.SECONDS)));
+              TRUNCATE_DURATION, Duration.class, value -> value.truncatedTo(ChronoUnit.SECONDS)),
+          CelFunctionBinding.from(ADD_DURATIONS, Duration.class, Duration.class, Duration::plus),
+          CelFunctionBinding.from(
+              SUBTRACT_DURATIONS, Duration.class, Duration.class, Duration::minus));
 
   private InternalFunctions() {}
 

@@ -96,7 +96,12 @@ final class KernelCompiler {
   }
 
   private int compileCall(CelExpr node) {
-    String function = node.call().function();
+    String function =
+        switch (node.call().function()) {
+          case InternalFunctions.ADD_DURATIONS -> "_+_";
+          case InternalFunctions.SUBTRACT_DURATIONS -> "_-_";
+          default -> node.call().function();
+        };
     List<CelExpr> operands = new ArrayList<>(node.call().args());
     node.call().target().ifPresent(operands::addFirst);
     if (function.equals("@in")) {

@@ -117,6 +117,8 @@ class ExpressionTest {
           time + duration('-1m0.25000000001s') => timestamp -59249999999 => timestamp
           (time - (time + duration('59m59.75s'))).getMinutes() => int -59 => int -60
           (time - (time + duration('59m59.75s'))).getHours() => int 0 => int -1
+          (time - time - duration('2.75s')).getSeconds() => int -2 => subtract_duration_duration
+          string(time - time + duration('-2.75s')) => string -2.750s => add_duration_duration
           """)
   void correctsTextAndDurationFunctionsOnlyInANewVersion(
       String text, String current, String stored) {
