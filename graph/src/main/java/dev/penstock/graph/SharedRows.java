@@ -24,7 +24,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SharedRows {
   private SharedRows() {}
 
-  /** Returns the emitters whose sinks need an update after the {@code transition} of {@code delta}. */
+  /**
+   * Returns the emitters whose sinks need an update after the {@code transition} of {@code delta}.
+   */
   static List<GraphNode> updateEmitters(Graph.Transition transition, GraphDelta delta) {
     Graph graph = transition.graph();
     Stream<GraphNode> emittersInScope =
@@ -81,7 +83,10 @@ public final class SharedRows {
     return updated;
   }
 
-  /** Adds the ids of {@code other} and the unshared fields that it lacks to {@code emitter}'s {@code sink}. */
+  /**
+   * Adds the ids of {@code other} and the unshared fields that it lacks to {@code emitter}'s {@code
+   * sink}.
+   */
   private static void addRowWriter(
       Graph graph,
       GraphNode emitter,
@@ -129,7 +134,9 @@ public final class SharedRows {
   /** Returns {@code sink} with the fields that {@code old} has, so that it can equal its sink. */
   static JsonNode retainFields(JsonNode sink, GraphNode old) {
     ObjectNode fields =
-        readSink(old).asObject().retain(UNSHARED_FIELDS_PROPERTY, FORMER_UNSHARED_PROPERTY, ROW_WRITERS_PROPERTY);
+        readSink(old)
+            .asObject()
+            .retain(UNSHARED_FIELDS_PROPERTY, FORMER_UNSHARED_PROPERTY, ROW_WRITERS_PROPERTY);
     return fields.isEmpty() || !sink.has("upsertKey")
         ? sink
         : sink.asObject().deepCopy().setAll(fields);

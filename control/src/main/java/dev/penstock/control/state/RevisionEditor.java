@@ -305,14 +305,19 @@ final class RevisionEditor {
   private void editSources(List<SourceEdit> edits, long revision) {
     Map<String, Long> successorKeys = new HashMap<>();
     List<SourceEndpoint> added = new ArrayList<>();
+    Map<Long, List<RemovedSource>> inheritedByKey = new HashMap<>();
     for (SourceEdit edit : edits) {
       long key = edit.ingestorKey();
       if (edit.oldSubscription() != null) {
-        List.copyOf(state.removedSources.getByIngestor(key)).stream()
-            .filter(source -> source.finisherKey() == key)
-            .forEach(source -> setFinisher(source, source.ingestorKey()));
+        List<RemovedSource> inherited = new ArrayList<>();
+        for (RemovedSource source : List.copyOf(state.removedSources.getByIngestor(key))) {
+          if (source.finisherKey() == key && source.hasSuccessor()) {
+            setFinisher(source, source.ingestorKey());
+            inherited.add(source);
+          }
+        }
         NodeRecord node = state.getNode(key);
-        updateSource(
+        RemovedSource own =
             new RemovedSource(
                 key,
                 revision,
@@ -320,8 +325,10 @@ final class RevisionEditor {
                 node.removed(),
                 edit.oldDefinitionJson(),
                 edit.oldSubscription(),
-                key),
-            true);
+                key);
+        updateSource(own, true);
+        inherited.add(own);
+        inheritedByKey.put(key, inherited);
       }
       if (edit.newSubscription() != null) {
         successorKeys.put(edit.newSubscription(), key);
@@ -357,6 +364,20 @@ final class RevisionEditor {
         setFinisher(source, key);
       }
     }
+    added.forEach(source -> inheritProgress(source.ingestorKey(), inheritedByKey));
+  }
+
+  /**
+   * An ingestor keeps its offsets and identities under another subscription. So it still copies
+   * those that are in other logs: its parent's, and those that it or its parent was waiting for.
+   * Their sources also finish at their brokers.
+   */
+  private void inheritProgress(long key, Map<Long, List<RemovedSource>> inheritedByKey) {
+    Stream.of(key, state.getNode(key).definition().getParentKey())
+        .flatMap(formerKey -> inheritedByKey.getOrDefault(formerKey, List.of()).stream())
+        .map(source -> source.withFinisher(key))
+        .filter(source -> source.hasSuccessor() && !state.removedSources.contains(source))
+        .forEach(source -> updateSource(source, true));
   }
 
   private void setFinisher(RemovedSource source, long finisherKey) {

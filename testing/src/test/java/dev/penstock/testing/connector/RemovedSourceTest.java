@@ -79,6 +79,30 @@ class RemovedSourceTest {
     assertEachMessageHasOneId(name);
   }
 
+  /** The session of the new client id has each message again, and then a new one. */
+  @Test
+  void keepsTheIdentitiesThroughAnEditOfPartitionsAndClientId() throws Exception {
+    String name = "repartitioned";
+    appendMessagesAndKillBroker(name, "5");
+    Map<String, Object> source = new HashMap<>(createSource(name, "5"));
+    source.put("clientId", "secondClient");
+    Map<String, Object> ingestor = createIngestor(source);
+    ingestor.put("partitions", 2);
+    cluster.applyChange(Map.of(name + ".in", ingestor));
+    int logLength = broker.readLog().length();
+    broker.start();
+    waitUntil(() ->
+        assertThat(broker.readLog().substring(logLength))
+            .contains(name + " disconnected", "secondClient 1 " + name));
+
+    broker.publishMessages(
+        name,
+        IntStream.rangeClosed(0, MESSAGE_COUNT).mapToObj(ExternalServer::encodeReading).toList());
+
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).contains((long) MESSAGE_COUNT));
+    assertThat(sink.getValues(name, "number")).hasSize(MESSAGE_COUNT + 1);
+  }
+
   @Test
   void reportsTheCauseUntilAnOperatorAbandonsTheSource() throws Exception {
     String name = "abandoned";
