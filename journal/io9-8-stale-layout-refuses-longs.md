@@ -10,4 +10,7 @@
 
 **Test.** `RowBufferTest`.
 
-**Remains.** A request cannot say that its longs are nanoseconds, and the producer does not know that the new field is a `timestamp`. An `Instant` is not affected.
+**Second fix.** A `Long` for a new `timestamp` was still an epoch number, so without `epochUnit` 1,700,000,000 ns was stored as seconds. The record is now sent like any other of `send`, with the hash of its inferred schema.
+The partition answers with its own schema, and the producer converts the caller's values to that. The test is `NativeIngestTest.readsALongAsNanosecondsInATimestampThatNoLayoutHasConfirmed`.
+
+**Cost.** One more round trip for such a record.

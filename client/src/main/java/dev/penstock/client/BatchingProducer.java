@@ -111,7 +111,7 @@ final class BatchingProducer implements Producer {
       } catch (PenstockException _) {
         return sendMismatchedRecord(record);
       }
-      return addRow(layout, record, row);
+      return addRow(layout, layout.schema(), record, row);
     } catch (PenstockException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -177,17 +177,16 @@ final class BatchingProducer implements Producer {
 
   /**
    * Sends a record that does not fit the known schema, which may have changed. If no server
-   * confirms the schema, the partition decides, on a request that has no other record.
+   * confirms the schema, the partition answers with its own, to which the record is converted.
    */
   private CompletableFuture<Receipt> sendMismatchedRecord(Map<String, ?> record) {
     boolean isConfirmed = refreshLayout();
     Frame.Layout layout = session.getLayout();
-    if (isConfirmed) {
-      return addRow(layout, record, RowBuffer.convertRecord(layout.schema(), record));
-    }
-    Schema schema = RowBuffer.inferSchema(layout.schema(), layout.keyField(), record);
-    return sendBatch(Batch.fromRows(schema, List.of(RowBuffer.convertRecord(schema, record))))
-        .thenApply(receipts -> new Receipt(receipts.getId(0), receipts.getRevision(0)));
+    Schema schema =
+        isConfirmed
+            ? layout.schema()
+            : RowBuffer.inferSchema(layout.schema(), layout.keyField(), record);
+    return addRow(layout, schema, record, RowBuffer.convertRecord(schema, record));
   }
 
   /** Asks for the layout, and returns whether a current one has arrived. */
@@ -205,17 +204,18 @@ final class BatchingProducer implements Producer {
   }
 
   private synchronized CompletableFuture<Receipt> addRow(
-      Frame.Layout layout, Map<String, ?> record, List<@Nullable Object> row) {
+      Frame.Layout layout, Schema schema, Map<String, ?> record, List<@Nullable Object> row) {
     long rowBytes = RowBuffer.estimateBytes(row);
     waitForCapacity(rowBytes);
     Partition partition =
-        getPartition(selectPartition(layout, row, followLayout().primaries().size()));
+        getPartition(
+            selectPartition(schema, layout.keyField(), row, followLayout().primaries().size()));
     RowBuffer buffer = partition.rows;
     if (buffer == null
-        || !buffer.getSchema().equals(layout.schema())
+        || !buffer.getSchema().equals(schema)
         || buffer.getSizeBytes() + rowBytes > ROW_BATCH_BYTES) {
       closeRows(partition);
-      buffer = new RowBuffer(layout.schema());
+      buffer = new RowBuffer(schema);
       partition.rows = buffer;
       partition.areRowsQueued = false;
     }
@@ -233,9 +233,9 @@ final class BatchingProducer implements Producer {
   }
 
   private static int selectPartition(
-      Frame.Layout layout, List<@Nullable Object> row, int partitionCount) {
-    int field = layout.schema().indexOf(layout.keyField());
-    ColumnBuilder keys = new ColumnBuilder(layout.schema().getField(field).type(), 1);
+      Schema schema, String keyField, List<@Nullable Object> row, int partitionCount) {
+    int field = schema.indexOf(keyField);
+    ColumnBuilder keys = new ColumnBuilder(schema.getField(field).type(), 1);
     keys.appendValue(row.get(field));
     return Keys.selectPartition(keys.build(), 0, partitionCount);
   }

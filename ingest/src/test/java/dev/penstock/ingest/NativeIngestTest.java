@@ -436,6 +436,23 @@ class NativeIngestTest {
         producer.send(Map.of("meter", "m", "value", 3, "zone", "a")), Code.INVALID_RECORDS, "zone");
   }
 
+  /** An I/O thread cannot wait for a layout, and the ingestor would read an int as seconds. */
+  @Test
+  void readsALongAsNanosecondsInATimestampThatNoLayoutHasConfirmed() {
+    Producer producer = openProducer(ProducerOptions.DEFAULT);
+    cluster.runOnLoop(() -> cluster.fullPartitionIds.addAll(List.of(100L, 101L, 102L)));
+    CompletableFuture<Receipt> second =
+        producer
+            .send(Map.of("meter", "m", "value", 1))
+            .thenCompose(_ -> {
+              cluster.changeSchema(METER, VALUE, new Field("time", FieldType.TIMESTAMP, true));
+              return producer.send(Map.of("meter", "m", "value", 2, "time", 1_700_000_000L));
+            });
+    cluster.runOnLoop(cluster.fullPartitionIds::clear);
+    second.join();
+    assertThat(cluster.getRecords().getLast().values()).containsEntry("time", 1_700_000_000L);
+  }
+
   @Test
   void usesAnAddedFieldOnAnIoThread() {
     Producer producer = openProducer(ProducerOptions.DEFAULT);
