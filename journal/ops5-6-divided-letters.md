@@ -9,6 +9,9 @@ A record with a purged or unwritten part fails, so `--purge` deletes nothing.
 
 **Tests.** `DividedLettersTest`, and `RetainedRecordsTest.replaysARecordThatIsDividedAmongSeveralLetters`.
 
-**Cost.** One optional field in a letter. A part's neighbouring pages are read twice. Letters that an earlier release divided have no mark, and are still replayed one by one.
+**Cost.** One optional field in a letter. A part's neighbouring pages are read twice.
+
+**Letters of 0.4.0** have no mark. `UnmarkedParts` takes letters with one id, revision, writer and error and no common field for parts, and extends a page to the last of them. So a replay reads each page twice, and up to 8 pages at once around a letter of over 1 MiB.
+The test is `DividedLettersTest.joinsTheUnmarkedPartsOfAFormerRelease`. Nothing stores the number of parts, so a purged one goes unnoticed, and so does one beyond the pages read. `UnmarkedLettersTest` is the expected failure.
 
 **Why no generator reached it.** No random run replays dead letters, or has records of that size.

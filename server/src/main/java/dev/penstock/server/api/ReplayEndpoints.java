@@ -23,6 +23,7 @@ import dev.penstock.server.replay.ReplayContext;
 import dev.penstock.server.replay.ReplayDecoders;
 import dev.penstock.server.replay.ReplayDocuments;
 import dev.penstock.server.replay.ReplayPlanner;
+import dev.penstock.server.replay.UnmarkedParts;
 import dev.penstock.server.response.Documents;
 import dev.penstock.server.response.Futures;
 import dev.penstock.server.response.HttpProblem;
@@ -269,7 +270,8 @@ final class ReplayEndpoints {
     call.sendJson(
         awaitResult(
             pool.submit(() -> {
-              Inspector.DeadLetterPage page = letters.readPage(nodeId, offset);
+              Inspector.DeadLetterPage page =
+                  UnmarkedParts.readPage(next -> letters.readPage(nodeId, next), offset);
               if (page.records().isEmpty() && offset == 0) {
                 Redelivery.requireRunning(nodeCalls.getNodeFlows(call));
               }
