@@ -182,7 +182,9 @@ def _encode_value(value: object) -> str:
         raise TypeError(f"Unsupported type in a record: value={value!r}")
     if value.utcoffset() is None:
         raise ValueError(f"Expected a datetime with a time zone: value={value!r}")
-    return value.astimezone(timezone.utc).isoformat()
+    # With nine fraction digits, an ingestor's timeFormat for texts does not match it.
+    text = value.astimezone(timezone.utc).isoformat(timespec="microseconds")
+    return text.replace("+", "000+")
 
 
 def _get_detail(body: bytes) -> str:

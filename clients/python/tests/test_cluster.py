@@ -72,11 +72,12 @@ class ClusterTest(unittest.TestCase):
         self.assertEqual(response.status, http.client.OK, document)
         return document
 
-    def create_pipeline(self, **emitter: str) -> None:
+    def create_pipeline(self, time_format: str | None = None, **emitter: str) -> None:
         schema = {"meter": "string", "time": "timestamp?", "count": "int?", "raw": "bytes?"}
         sink = {"type": "http", "url": self.sink.url}
+        ingestor = {"kind": "ingestor", "key": "meter", "schema": schema, "partitions": 1}
         nodes = {
-            "meters": {"kind": "ingestor", "key": "meter", "schema": schema, "partitions": 1},
+            "meters": ingestor | ({"options": {"timeFormat": time_format}} if time_format else {}),
             "output": {"kind": "emitter", "inputs": ["meters"], "sink": sink, **emitter},
         }
         operations = [
@@ -107,6 +108,12 @@ class ClusterTest(unittest.TestCase):
             "raw": "/w==",
         }
         self.assertEqual(self.take_record(), Record(receipt.id, receipt.revision, expected))
+
+    def test_sends_a_datetime_that_the_time_format_does_not_match(self) -> None:
+        self.create_pipeline("yyyy-dd-MM'T'HH:mm:ssXXX")
+        time = datetime(2026, 3, 2, 17, 30, tzinfo=timezone.utc)
+        self.open_producer().send_records([{"meter": "m", "time": time}])
+        self.assertEqual(self.take_record().fields["time"], "2026-03-02T17:30:00Z")
 
     def test_sends_and_receives_csv(self) -> None:
         self.create_pipeline(format="csv")

@@ -258,6 +258,23 @@ class RegistryDecodingTest {
         .isEqualTo("{'wh':7}".repeat(expectedCount));
   }
 
+  /** Only the last type of {@code status} can fill {@code status_code}. */
+  @ParameterizedTest
+  @CsvSource({"string, 1", "repeated string, 1", "Text, 1", "Code, 0"})
+  void ignoresAnElementFieldThatIsOnlyThePrefixOfAnIngestorField(String type, int expectedCount) {
+    int id =
+        registerSchema(
+            "PROTOBUF",
+            "syntax = 'proto3'; message M { int32 wh = 1; int32 status_code = 2; repeated R readings = 3; } message R { int32 wh = 1; %s status = 2; } message Text { string text = 1; } message Code { int32 code = 1; }"
+                .formatted(type));
+    MessageDecoder decoder =
+        createDecoder(
+            "protobuf", "wh:int status_code:int", ",'options':{'recordsPath':'readings'}");
+
+    assertThat(decodeRows(decoder, null, frameHex(id, "00 0807 1001")))
+        .isEqualTo("{'wh':7,'status_code':1}".repeat(expectedCount));
+  }
+
   @Test
   void readsNoRecordFromAnEmptyProtobufBatchThatSharesOnlySomeFields() {
     int id =
@@ -334,18 +351,19 @@ class RegistryDecodingTest {
 
   @ParameterizedTest
   @CsvSource({
-    "long, timestamp-millis, 1970-01-01T00:00:00Z",
-    "long, local-timestamp-millis, 1969-12-31T23:00:00Z",
-    "int, date, 1969-12-31T23:00:00Z"
+    "long, timestamp-millis, ss, 1970-01-01T00:00:00Z",
+    "long, timestamp-millis, ss.SSSSSSSSS, 1970-01-01T00:00:00Z",
+    "long, local-timestamp-millis, ss, 1969-12-31T23:00:00Z",
+    "int, date, ss, 1969-12-31T23:00:00Z"
   })
-  void ignoresTheTimeFormatForATypedTime(String type, String logicalType, String expected)
-      throws IOException {
+  void ignoresTheTimeFormatForATypedTime(
+      String type, String logicalType, String secondsPattern, String expected) throws IOException {
     byte[] message =
         encodeAvro(
             "{'type':'record','name':'R','fields':[{'name':'time','type':{'type':'%s','logicalType':'%s'}}]}"
                 .formatted(type, logicalType),
             "{'time':0}");
-    String pattern = "yyyy-MM-dd`T`HH:mm:ss`Z`".replace("`", "\\u0027");
+    String pattern = ("yyyy-MM-dd`T`HH:mm:" + secondsPattern + "`Z`").replace("`", "\\u0027");
     MessageDecoder decoder =
         createDecoder(
             "avro",

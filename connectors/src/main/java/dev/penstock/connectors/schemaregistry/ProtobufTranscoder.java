@@ -238,11 +238,28 @@ final class ProtobufTranscoder implements Transcoder {
     IngestorPaths root = new IngestorPaths(paths.rootTypesByPath(), Map.of(), null);
     List<String> names =
         list.getMessageType().getFields().stream()
+            .filter(field -> isRead(field, root))
             .map(FieldDescriptor::getName)
-            .filter(root.listMemberNames()::contains)
             .toList();
     return !names.isEmpty()
         && names.stream().allMatch(name -> list.getContainingType().findFieldByName(name) != null);
+  }
+
+  /**
+   * Returns whether {@code field}, or a value in it, can fill one of its message's {@code paths}.
+   */
+  private static boolean isRead(FieldDescriptor field, IngestorPaths paths) {
+    IngestorPaths member = paths.selectMember(field.getName());
+    if (member.typesByPath().isEmpty() || member.findTarget() != null || field.isMapField()) {
+      return !member.typesByPath().isEmpty();
+    }
+    if (field.isRepeated()) {
+      return member.listMemberNames().stream().anyMatch(name -> name.matches("[0-9]+"));
+    }
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && (field.getMessageType().getFile().getName().equals("google/protobuf/struct.proto")
+            || field.getMessageType().getFields().stream()
+                .anyMatch(child -> isRead(child, member)));
   }
 
   private ValueWriter createEntryWriter(Descriptor type) {

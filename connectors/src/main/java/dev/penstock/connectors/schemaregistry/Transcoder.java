@@ -39,11 +39,11 @@ public interface Transcoder {
   }
 
   /**
-   * Writes a time for a {@code timestamp} field with nine fraction digits, so that the ingestor's
-   * {@code timeFormat} for texts does not match it.
+   * Writes a time for a {@code timestamp} field with nine fraction digits and no {@code Z}, so that
+   * the ingestor's {@code timeFormat} for texts does not match it.
    */
   static void writeTypedTime(LocalDateTime time, boolean isUtc, JsonWriter output) {
-    output.writeString(TYPED_TIME_FORMAT.format(time) + (isUtc ? "Z" : ""));
+    output.writeString(TYPED_TIME_FORMAT.format(time) + (isUtc ? "+00:00" : ""));
   }
 
   /** A time beyond 64 bits of nanoseconds, such as 9999-12-31, is valid in a discarded field. */
