@@ -16,4 +16,4 @@ cursor's committed position (`ReadCursor`), and the log forgets the fingerprints
 
 **Remains.** Each name of a node has its own letters, so a record that is in flight at a rename can have one under each.
 
-**Expected failure.** `RepeatedLetterTest.storesOneLetterIfTheEmitterIsRenamedBeforeItsCursorCommits`: fingerprints are stored by node id, so a rename starts without them. No fix was attempted.
+**Expected failure.** `RepeatedLetterTest.storesOneLetterIfTheEmitterIsRenamedBeforeItsCursorCommits`: fingerprints are stored by node id, so a rename starts without them. [Two designs](open-sinks-and-sources.md) were rejected.

@@ -152,6 +152,26 @@ final class KafkaOffsetsTest {
     assertThat(readAndFinish("p.first", firstPositions, 3)).containsExactly(2L, 3L);
   }
 
+  /** A commit of release 0.4.0 has no events in its metadata. */
+  @Test
+  void skipsWhatAnIngestorOfAFormerReleaseReadBeforeTheCut() throws Exception {
+    Map<String, Long> firstPositions = new ConcurrentHashMap<>();
+    readAndFinish("p.first", firstPositions, 0);
+    readAndFinish("p.second", new ConcurrentHashMap<>(), 1);
+    var offsets = kafka.admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    offsets.replaceAll((_, offset) ->
+        new OffsetAndMetadata(
+            offset.offset(),
+            offset.leaderEpoch(),
+            offset.metadata().replaceFirst(" .*", " final")));
+    kafka.admin.alterConsumerGroupOffsets(topic, offsets).all().get();
+    restoreCut(takeCut());
+
+    List<Object> numbers = readAndFinish("p.first", firstPositions, 2);
+
+    expectFailure("J19", () -> assertThat(numbers).containsExactly(2L));
+  }
+
   @Test
   void skipsWhatAnotherIngestorReadAfterARestore() {
     Map<String, Long> firstPositions = new ConcurrentHashMap<>();

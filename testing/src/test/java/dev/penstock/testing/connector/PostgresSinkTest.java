@@ -1,5 +1,6 @@
 package dev.penstock.testing.connector;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -550,6 +551,21 @@ class PostgresSinkTest {
         assertThat(outcome.isDone() || String.valueOf(sink.getError()).contains("ERROR")).isTrue());
     sink.close();
     assertThat(countRows("published")).isOne();
+  }
+
+  @Test
+  void correctsARowThatTheUserMayNotUpdate() throws Exception {
+    username = "inserter";
+    isReplay = true;
+    server.execute(
+        """
+        CREATE USER inserter IN ROLE trusted; CREATE TABLE insert_only (_id text UNIQUE, value bigint);
+        GRANT INSERT, SELECT ON insert_only TO inserter
+        """);
+
+    List<RecordFailure> failures = sendCorrections("insert_only");
+
+    expectFailure("J25", () -> assertThat(failures).isEmpty());
   }
 
   @ParameterizedTest
