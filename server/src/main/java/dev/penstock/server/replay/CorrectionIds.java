@@ -157,7 +157,8 @@ final class CorrectionIds implements AutoCloseable {
             replay.splits(),
             endRevision,
             readsToHead,
-            this::addDelivered);
+            this::addDelivered,
+            null);
   }
 
   /** Call it before each entry of the corrected evaluation, with its ingest time. */
@@ -251,17 +252,13 @@ final class CorrectionIds implements AutoCloseable {
     reportsOpenWindows = false;
   }
 
-  /**
-   * Reports a gap if a delivered part would remain beside the correction of its window, and counts
-   * those without any correction in {@code redelivery}.
-   */
-  void verifyParts(long sinceNanos, Redelivery redelivery) {
+  /** Reports a gap if a delivered part would remain beside the correction of its window. */
+  void verifyParts(long sinceNanos) {
     if (parts != null) {
       while (readAhead()) {
         memoryCheck.run();
       }
       parts.reportGaps(sinceNanos);
-      parts.listUncorrectedIds().forEach(id -> redelivery.addSurplus(id, 1));
     }
   }
 

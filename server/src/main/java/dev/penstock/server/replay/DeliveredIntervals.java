@@ -47,12 +47,15 @@ final class DeliveredIntervals implements AutoCloseable {
   private final long endRevision;
 
   private final DiscardedRecords discards;
+  private final @Nullable DeliveredOutputs outputs;
   private FormerGraphs.Version version;
   private long timeNanos;
 
   /**
    * {@code ranges} are those of the replay. Their partitions are read up to {@code endRevision},
    * and beyond the ranges only with {@code readsToHead}.
+   *
+   * @param outputs null, or continues the evaluation up to the emitter
    */
   DeliveredIntervals(
       ReplayContext context,
@@ -61,7 +64,9 @@ final class DeliveredIntervals implements AutoCloseable {
       List<ReplayJob.Split> splits,
       long endRevision,
       boolean readsToHead,
-      ScratchJunctions.IntervalListener listener) {
+      ScratchJunctions.IntervalListener listener,
+      @Nullable DeliveredOutputs outputs) {
+    this.outputs = outputs;
     merger = new PartitionMerger(splits);
     this.history = history;
     this.ranges = ranges;
@@ -71,17 +76,27 @@ final class DeliveredIntervals implements AutoCloseable {
     compiledVersions = context.services.createJunctionCache();
     discards = new DiscardedRecords(context, history, (_, _) -> false);
     scratch =
-        new ScratchJunctions(context, compiledVersions, history, this::getIds, _ -> {}, listener);
+        new ScratchJunctions(
+            context,
+            compiledVersions,
+            history,
+            this::getIds,
+            outputs == null ? _ -> {} : outputs::addOutputs,
+            listener);
+    if (outputs != null) {
+      scratch.setFormerVersions(
+          compiledVersions, (holder, rows) -> outputs.evaluateHeldRows(scratch, holder, rows));
+    }
     merger.addRanges(context, ranges);
     if (readsToHead) {
       merger.extendRanges();
     }
     List<Origin> origins = readFirstOrigins(merger);
-    laterVersions = new ArrayDeque<>(readVersions(context, origins));
+    laterVersions = new ArrayDeque<>(readVersions(context, origins, outputs != null));
     addDisconnectedIngestors(
         origins.stream().mapToLong(Origin::ingestTimeNanos).min().orElse(Long.MAX_VALUE));
     version = laterVersions.remove();
-    scratch.replaceFlows(version.flowsByIngestor().values(), version.revision());
+    startVersion();
     boundaries.stream()
         .filter(boundary -> boundary.revision() <= version.revision())
         .forEach(scratch::switchStream);
@@ -91,7 +106,7 @@ final class DeliveredIntervals implements AutoCloseable {
   static void checkHistory(ReplayContext context, List<Range> ranges) {
     PartitionMerger merger = new PartitionMerger();
     merger.addRanges(context, ranges);
-    readVersions(context, readFirstOrigins(merger));
+    readVersions(context, readFirstOrigins(merger), false);
   }
 
   private static List<Origin> readFirstOrigins(PartitionMerger merger) {
@@ -102,9 +117,11 @@ final class DeliveredIntervals implements AutoCloseable {
   }
 
   private static List<FormerGraphs.Version> readVersions(
-      ReplayContext context, List<Origin> origins) {
+      ReplayContext context, List<Origin> origins, boolean reachesEmitter) {
     return new FormerGraphs(
-            context, origins.stream().mapToLong(Origin::revision).min().orElse(Long.MAX_VALUE))
+            context,
+            origins.stream().mapToLong(Origin::revision).min().orElse(Long.MAX_VALUE),
+            reachesEmitter)
         .getVersions();
   }
 
@@ -146,8 +163,19 @@ final class DeliveredIntervals implements AutoCloseable {
   }
 
   private ReplayIds getIds(FlowGraph flow) {
-    return idsByFlow.computeIfAbsent(
-        flow, _ -> context.readIds(flow, version.revision(), new StatedSuffixes(null, Map.of())));
+    // The replay's own outputs have the stated suffixes.
+    StatedSuffixes stated =
+        outputs == null
+            ? new StatedSuffixes(null, Map.of())
+            : new StatedSuffixes(context.request.idSuffix(), context.request.inputSuffixes());
+    return idsByFlow.computeIfAbsent(flow, _ -> context.readIds(flow, version.revision(), stated));
+  }
+
+  private void startVersion() {
+    scratch.replaceFlows(version.flowsByIngestor().values(), version.revision());
+    if (outputs != null) {
+      outputs.startVersion(scratch, version);
+    }
   }
 
   /** Returns the ingest time of the latest entry. */
@@ -182,6 +210,9 @@ final class DeliveredIntervals implements AutoCloseable {
     }
     timeNanos = Math.max(timeNanos, next.timeNanos());
     scratch.setPendingNanos(next.pendingNanos());
+    if (outputs != null) {
+      outputs.passEntry(Objects.requireNonNull(input.reader.peekEntry()).getOrigin());
+    }
     evaluateEntry(scratch, input, null, discards);
     return true;
   }
@@ -233,6 +264,9 @@ final class DeliveredIntervals implements AutoCloseable {
       FlowNode holder = holdersByKey.get(boundary.node().nodeKey());
       if (holder != null) {
         scratch.emitIdleWindows(boundary, holder);
+        if (outputs != null) {
+          outputs.emitIdleWindows(scratch, boundary, holder);
+        }
       }
     }
     Set<Long> passingKeys =
@@ -249,7 +283,7 @@ final class DeliveredIntervals implements AutoCloseable {
     passed.forEach(scratch::switchStream);
     long previousRevision = version.revision();
     version = next;
-    scratch.replaceFlows(next.flowsByIngestor().values(), next.revision());
+    startVersion();
     if (!next.installedKeys().isEmpty() && next.revision() < endRevision) {
       repeatInstallation(previousRevision);
     }

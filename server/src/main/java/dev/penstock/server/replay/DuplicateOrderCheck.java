@@ -5,6 +5,7 @@ import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
+import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,11 @@ import tools.jackson.databind.JsonNode;
 final class DuplicateOrderCheck {
   private record Occurrence(long keyHash, long partitionId, long timeNanos) {}
 
-  /** One {@code deduplicate} step. Its occurrences are in the order of their times. */
+  /**
+   * One {@code deduplicate} step. Its occurrences are in the order of their times.
+   *
+   * @param inputKeys empty if it compares the rows that its own junction releases
+   */
   private record Comparison(
       String nodeId,
       Set<Long> inputKeys,
@@ -113,28 +118,42 @@ final class DuplicateOrderCheck {
   private void addComparisons(FlowNode node, Set<Long> inputKeys) {
     holdersByNodeId.put(
         node.nodeId(),
-        context.listNodes().stream()
-            .takeWhile(other -> other.nodeKey() != node.nodeKey())
-            .filter(FlowNode::holdsRows)
+        Stream.concat(
+                context.listNodes().stream()
+                    .takeWhile(other -> other.nodeKey() != node.nodeKey())
+                    .filter(FlowNode::holdsRows),
+                Stream.of(node).filter(DuplicateOrderCheck::deduplicatesHeldRows))
             .toList());
     long withinNanos =
         WarmUpPlanner.computeHorizonNanos(context, List.of(node), "deduplicate"::equals);
-    for (Function<Records, @Nullable KeyIndex> reader : listValueReaders(context, node)) {
+    Junction junction = context.junctions.apply(node);
+    for (Function<Records, @Nullable KeyIndex> reader : listValueReaders(junction, node)) {
       comparisons.add(
           new Comparison(node.nodeId(), inputKeys, reader, withinNanos, new LinkedHashMap<>()));
     }
+    if (deduplicatesHeldRows(node)) {
+      for (Function<Records, @Nullable KeyIndex> reader :
+          listValueReaders(junction.selectLaterSteps(), node)) {
+        comparisons.add(
+            new Comparison(node.nodeId(), Set.of(), reader, withinNanos, new LinkedHashMap<>()));
+      }
+    }
+  }
+
+  /** Returns whether a {@code deduplicate} follows a {@code window} or {@code sort} in the node. */
+  static boolean deduplicatesHeldRows(FlowNode node) {
+    return node.holdsRows()
+        && node.getLogic().laterStateSteps().stream().anyMatch(step -> step.has("deduplicate"));
   }
 
   /**
-   * Returns, for each {@code deduplicate} of {@code node}, what reads its fields from the
-   * junction's input.
+   * Returns, for each {@code deduplicate} of {@code junction}, what reads its fields from the input
+   * of {@code junction}.
    */
   static List<Function<Records, @Nullable KeyIndex>> listValueReaders(
-      ReplayContext context, FlowNode node) {
+      Junction junction, FlowNode node) {
     List<Function<Records, @Nullable KeyIndex>> readers = new ArrayList<>();
-    context
-        .junctions
-        .apply(node)
+    junction
         .getKeyReaders(node.stateId())
         .forEach((tableName, reader) -> {
           if (tableName.split("/", 2)[1].startsWith("deduplicate")) {
@@ -161,6 +180,16 @@ final class DuplicateOrderCheck {
     }
   }
 
+  /** Registers the rows that {@code holder} passes to its own later steps. */
+  void addHeldRows(FlowNode holder, Records rows, long nowNanos) {
+    if (rows.getRowCount() > 0) {
+      comparisons.removeIf(comparison ->
+          comparison.inputKeys.isEmpty()
+              && comparison.nodeId.equals(holder.nodeId())
+              && reportUnknownOrder(comparison, rows, nowNanos));
+    }
+  }
+
   /** Returns whether it has reported a gap. */
   private boolean reportUnknownOrder(Comparison comparison, Records records, long nowNanos) {
     SequencedMap<Long, Occurrence> occurrences = comparison.occurrencesByValueHash;
@@ -171,8 +200,10 @@ final class DuplicateOrderCheck {
     // It is null if the junction computes a compared field, whose values are then unknown here.
     KeyIndex values = comparison.valueReader.apply(records);
     boolean isUnordered = values == null && hasPartitions;
-    for (int row = 0; values != null && !isUnordered && row < records.getRowCount(); row++) {
-      long valueHash = hashValues(values, row);
+    // Any two rows that the junction releases can then be duplicates.
+    boolean isCompared = values != null || comparison.inputKeys.isEmpty();
+    for (int row = 0; isCompared && !isUnordered && row < records.getRowCount(); row++) {
+      long valueHash = values == null ? 0 : hashValues(values, row);
       Occurrence current =
           new Occurrence(
               IdleKeyCheck.hashKey(records, row), records.origin().partitionId(), nowNanos);

@@ -4,6 +4,7 @@ import dev.penstock.control.api.FlowGraph;
 import dev.penstock.core.Durations;
 import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Junction;
 import dev.penstock.operator.state.KeyIndex;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,10 @@ final class ExpiryCheck {
   /** The ingest times of the inputs, or of the outputs, of one junction. */
   private static final class Arrivals {
     final FlowNode node;
+
+    /** The nodes whose outputs arrive. If it is empty, the rows that {@link #node} releases do. */
     final Set<Long> nodeKeys;
+
     final List<FlowNode> holders;
     final List<Long> expiryNanos;
     final long toleranceNanos;
@@ -94,12 +98,15 @@ final class ExpiryCheck {
           junctionArrivals.add(new Arrivals(node, findInputKeys(node), idleRows, null));
         }
       }
-      if (!node.holdsRows()
-          && !listDurationNanos(node, "within").isEmpty()
+      if (!listDurationNanos(node, "within").isEmpty()
           && !idleRows.listHoldersBefore(node).isEmpty()) {
+        Junction junction = context.junctions.apply(node);
         for (Function<Records, @Nullable KeyIndex> reader :
-            DuplicateOrderCheck.listValueReaders(context, node)) {
-          junctionArrivals.add(new Arrivals(node, findInputKeys(node), idleRows, reader));
+            DuplicateOrderCheck.listValueReaders(
+                node.holdsRows() ? junction.selectLaterSteps() : junction, node)) {
+          junctionArrivals.add(
+              new Arrivals(
+                  node, node.holdsRows() ? Set.of() : findInputKeys(node), idleRows, reader));
         }
       }
     }
@@ -153,8 +160,19 @@ final class ExpiryCheck {
 
   /** Registers the outputs of the node {@code nodeKey}. */
   void addRecords(long nodeKey, Records records) {
+    addArrivals(arrivals -> arrivals.nodeKeys.contains(nodeKey), records);
+  }
+
+  /** Registers the rows that {@code holder} passes to its own later steps. */
+  void addHeldRows(FlowNode holder, Records rows) {
+    addArrivals(
+        arrivals -> arrivals.nodeKeys.isEmpty() && arrivals.node.nodeKey() == holder.nodeKey(),
+        rows);
+  }
+
+  private void addArrivals(Predicate<Arrivals> isTarget, Records records) {
     for (Arrivals arrivals : junctionArrivals) {
-      if (!arrivals.nodeKeys.contains(nodeKey)) {
+      if (!isTarget.test(arrivals)) {
         continue;
       }
       long nowNanos = records.getLatestIngestTimeNanos();

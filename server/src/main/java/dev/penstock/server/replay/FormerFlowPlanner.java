@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Plans former versions of a replay's flows, which read and write the tables of other versions. A
@@ -48,6 +48,7 @@ final class FormerFlowPlanner {
       new IdentityHashMap<>();
 
   private boolean reachesEmitter;
+  private boolean allowsRemovedState;
 
   /** The flows use the tables of the current versions. */
   FormerFlowPlanner(ReplayContext context) {
@@ -68,9 +69,13 @@ final class FormerFlowPlanner {
     }
   }
 
-  /** Makes all flows end at the emitter. Call it before {@link #planFlow}. */
+  /**
+   * Makes all flows end at the emitter, and accepts keyed state that has left the path. Call it
+   * before {@link #planFlow}.
+   */
   FormerFlowPlanner includeEmitter() {
     reachesEmitter = true;
+    allowsRemovedState = true;
     return this;
   }
 
@@ -107,11 +112,10 @@ final class FormerFlowPlanner {
     path.selectUpstream(lastIds)
         .nodes()
         .forEach((nodeId, definition) -> {
-          // A relay stands for the emitter, whose former sink need not be valid any more.
-          JsonNode planned =
-              nodeId.equals(emitterId)
-                  ? definition.asObject().deepCopy().retain("inputs").put("kind", "relay")
-                  : definition;
+          ObjectNode planned = definition.asObject().deepCopy();
+          if (nodeId.equals(emitterId)) {
+            convertToRelay(planned);
+          }
           operations.add(new Operation.Put(nodeId, planned.toString(), false));
         });
     if (operations.isEmpty()) {
@@ -123,19 +127,32 @@ final class FormerFlowPlanner {
         : Optional.empty();
   }
 
+  /** A relay stands for the emitter, whose former sink need not be valid any more. */
+  static void convertToRelay(ObjectNode emitterDefinition) {
+    emitterDefinition.retain("inputs").put("kind", "relay");
+  }
+
   private @Nullable FlowNode adaptNode(FlowNode node) {
     FlowNode target = targetsById.get(node.nodeId());
+    boolean needsNoHistory =
+        !FlowEvaluator.isStateful(node)
+            || (allowsRemovedState && !node.holdsRows() && !FlowEvaluator.emitsIntervals(node));
     if (target == null) {
-      return FlowEvaluator.isStateful(node) ? null : node;
+      return needsNoHistory ? node : null;
     }
     String logicJson = target.kind() == NodeKind.EMITTER ? target.logicJson() : node.logicJson();
-    if (FlowEvaluator.isStateful(node)) {
+    if (!needsNoHistory || (FlowEvaluator.isStateful(node) && FlowEvaluator.isStateful(target))) {
       StateLineage lineage = FlowEvaluator.isStateful(target) ? selectLineage(node, target) : null;
       if (lineage == null) {
         return null;
       }
       logicJson = lineage.addToLogic(logicJson);
     }
+    return adaptNode(node, target, logicJson);
+  }
+
+  /** Returns the planned {@code node} with the key, the state and the sink of {@code target}. */
+  static FlowNode adaptNode(FlowNode node, FlowNode target, String logicJson) {
     return new FlowNode(
         node.signature(),
         target.nodeKey(),

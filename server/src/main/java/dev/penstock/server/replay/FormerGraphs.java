@@ -61,6 +61,7 @@ final class FormerGraphs {
       implements PartitionMerger.Alignment {}
 
   private final ReplayContext context;
+  private final boolean reachesEmitter;
   private final Planner planner;
   private final Map<String, FlowNode> currentNodes;
   private final List<Version> versions = new ArrayList<>();
@@ -76,9 +77,15 @@ final class FormerGraphs {
   /** Why the latest version's ids are unknown, or null. */
   private @Nullable String obstacle;
 
-  /** Reads the changes after {@code firstRevision}. Reports a gap if a requested id is unknown. */
-  FormerGraphs(ReplayContext context, long firstRevision) {
+  /**
+   * Reads the changes after {@code firstRevision}. Reports a gap if a requested id is unknown.
+   *
+   * @param reachesEmitter whether the versions have the whole path, with the emitter wherever that
+   *     had its current sink. An invalid one then makes the replay inexact, and refuses nothing
+   */
+  FormerGraphs(ReplayContext context, long firstRevision, boolean reachesEmitter) {
     this.context = context;
+    this.reachesEmitter = reachesEmitter;
     planner = new Planner(context.services.compiler(), context.services.connectors());
     currentNodes = Maps.uniqueIndex(context.listNodes(), FlowNode::nodeId);
     List<ChangeView> changes = readChanges(firstRevision);
@@ -141,9 +148,15 @@ final class FormerGraphs {
   }
 
   private void reportObstacle() {
-    if (obstacle != null
-        && !versions.isEmpty()
-        && versions.getLast().revision() < context.request.beforeRevision()) {
+    if (obstacle == null
+        || versions.isEmpty()
+        || versions.getLast().revision() >= context.request.beforeRevision()) {
+      return;
+    }
+    if (reachesEmitter) {
+      SurplusOutputs.reportUncounted(
+          context, "In revision %d, %s".formatted(versions.getLast().revision(), obstacle));
+    } else {
       context.reportGap(
           "The ids of the windows or intervals of revision %d are unknown, so a correction can have another id: %s"
               .formatted(versions.getLast().revision(), obstacle));
@@ -167,11 +180,11 @@ final class FormerGraphs {
       String currentId = getCurrentId(node.nodeId());
       if (node.kind() == NodeKind.INGESTOR) {
         List<FlowNode> nodes =
-            graph.listFlowNodes(node.nodeKey()).stream()
-                .map(version -> version.withNodeKey(getKey(version.nodeId(), version.nodeKey())))
-                .toList();
+            graph.listFlowNodes(node.nodeKey()).stream().map(this::adaptNode).toList();
         flows.put(currentId, new FlowGraph(nodes, List.of()));
-        if (!currentNodes.containsKey(currentId) && context.findIngestor(currentId) == null) {
+        if (!reachesEmitter
+            && !currentNodes.containsKey(currentId)
+            && context.findIngestor(currentId) == null) {
           obstacle = "their ingestor " + currentId + " has been deleted";
         }
       }
@@ -187,6 +200,15 @@ final class FormerGraphs {
             .map(node -> getKey(node.nodeId(), node.nodeKey()))
             .toList();
     versions.add(new Version(revision, timeNanos, ingestorIds, flows, releasedKeys, installedKeys));
+  }
+
+  /** Gives {@code node} its current key, and replaces the relay that stands for the emitter. */
+  private FlowNode adaptNode(FlowNode node) {
+    FlowNode keyed = node.withNodeKey(getKey(node.nodeId(), node.nodeKey()));
+    FlowNode emitter = context.getEmitter();
+    return keyed.nodeKey() == emitter.nodeKey() && isEmitterTarget(node.nodeId())
+        ? FormerFlowPlanner.adaptNode(node, emitter, emitter.logicJson())
+        : keyed;
   }
 
   /** Returns the graph after a change that had {@code plan}. */
@@ -241,7 +263,7 @@ final class FormerGraphs {
     return operations;
   }
 
-  /** Returns the definitions of the windows and resamples, and of all nodes upstream. */
+  /** Returns the definitions of the targets, and of all nodes upstream. */
   private Map<String, String> collectUpstream() {
     Map<String, String> upstream = new TreeMap<>();
     ArrayDeque<String> pendingIds =
@@ -251,6 +273,9 @@ final class FormerGraphs {
       if (!upstream.containsKey(nodeId)) {
         ObjectNode definition =
             GraphJson.MAPPER.readTree(Objects.requireNonNull(definitions.get(nodeId))).asObject();
+        if (definition.has("sink")) {
+          FormerFlowPlanner.convertToRelay(definition);
+        }
         upstream.put(nodeId, retainLogic(definition).toString());
         for (JsonNode input : definition.path("inputs")) {
           pendingIds.add(GraphNode.Edge.parseReference(input.asString(), nodeId).nodeId());
@@ -270,7 +295,20 @@ final class FormerGraphs {
 
   private boolean isTarget(String nodeId) {
     FlowNode current = currentNodes.get(getCurrentId(nodeId));
-    return current != null && FlowEvaluator.emitsIntervals(current);
+    return current != null
+        && (reachesEmitter
+            ? FlowEvaluator.isStateful(current) || isEmitterTarget(nodeId)
+            : FlowEvaluator.emitsIntervals(current));
+  }
+
+  private boolean isEmitterTarget(String nodeId) {
+    String definition = definitions.get(nodeId);
+    return reachesEmitter
+        && definition != null
+        && getCurrentId(nodeId).equals(context.request.nodeId())
+        && Objects.equals(
+            context.findDestination(GraphJson.MAPPER.readTree(definition)),
+            context.getEmitter().destination());
   }
 
   private String getCurrentId(String nodeId) {

@@ -11,9 +11,11 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -34,6 +36,10 @@ final class KeptWindowCheck {
   private final Set<Long> readPartitionIds = new HashSet<>();
   private final IdentityHashMap<Boundary, List<KeptWindows>> reportsByBoundary =
       new IdentityHashMap<>();
+
+  /** The node keys and {@link #limitedRevision}s that {@link #checkWarmUpEmission} has checked. */
+  private final Set<List<Long>> checkedEmissions = new HashSet<>();
+
   private long firstEntryNanos = Long.MAX_VALUE;
 
   /** The argument of the last {@link #limitProgress}, and whether that preceded the range. */
@@ -82,21 +88,54 @@ final class KeptWindowCheck {
     for (long nodeKey : waitingKeys) {
       scratch.setProgressLimit(
           nodeKey,
-          history.getBoundaries().stream()
-              .filter(next -> next.revision() > revision && next.node().nodeKey() == nodeKey)
-              .takeWhile(next -> next.stream() == null || isKept(next))
-              .filter(
-                  next -> isKept(next) && (editsLaterSteps(next) || resetsState(next.revision())))
-              .findFirst()
+          findNextEdit(nodeKey, revision)
               .filter(next -> hasWarmUpLimits || next.precedesRange(context.request))
-              .stream()
-              .flatMap(next ->
-                  readReports(next).stream()
-                      .filter(report -> report.dueNanos() <= next.timeNanos()))
-              .mapToLong(report -> report.dueNanos() - 1)
-              .min()
+              .map(this::readProgressLimit)
               .orElse(Long.MAX_VALUE));
     }
+  }
+
+  /** Returns the next barrier that keeps the windows, and edits their later steps or state. */
+  Optional<Boundary> findNextEdit(long nodeKey, long revision) {
+    return streamLaterEdits(nodeKey, revision).findFirst();
+  }
+
+  private Stream<Boundary> streamLaterEdits(long nodeKey, long revision) {
+    return history.getBoundaries().stream()
+        .filter(next -> next.revision() > revision && next.node().nodeKey() == nodeKey)
+        .takeWhile(next -> next.stream() == null || isKept(next))
+        .filter(next -> isKept(next) && (editsLaterSteps(next) || resetsState(next.revision())));
+  }
+
+  /**
+   * Returns the ingest time that the live junction had not passed at {@code kept}, or {@link
+   * Long#MAX_VALUE} if no window waited or the report is lost.
+   */
+  long readProgressLimit(Boundary kept) {
+    return readReports(kept).stream()
+        .filter(report -> report.dueNanos() <= kept.timeNanos())
+        .mapToLong(report -> report.dueNanos() - 1)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Call it when {@code window} emits in the warm-up. Without the report of an edit in the range,
+   * the live junction can have emitted those windows after it, and the replay would not correct
+   * them. {@link #alignStart} checks the first change of the range.
+   */
+  void checkWarmUpEmission(FlowNode window) {
+    if (!isWaiting(window) || !checkedEmissions.add(List.of(window.nodeKey(), limitedRevision))) {
+      return;
+    }
+    streamLaterEdits(window.nodeKey(), limitedRevision)
+        .takeWhile(next -> readReports(next).isEmpty())
+        .filter(next -> !next.precedesRange(context.request))
+        .findFirst()
+        .ifPresent(next ->
+            context.reportGap(
+                "A window of %s that was complete or idle before the range can have left after revision %d edited its later steps, and the history lacks the junction's report of that change. Start at its last split, or where it was added"
+                    .formatted(window.nodeId(), next.revision())));
   }
 
   private boolean resetsState(long revision) {

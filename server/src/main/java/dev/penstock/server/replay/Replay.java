@@ -41,8 +41,12 @@ public final class Replay {
   private final UpsertTable table;
   private final Map<Long, LaterCorrections> correctionsByPartition = new HashMap<>();
   private @Nullable SurplusOutputs surplus;
+  private long maxSurplusBytes;
   private long startNanos;
   private boolean hasProgress;
+
+  /** Whether this or an earlier runner can have delivered a correction of the current range. */
+  private boolean hasCorrectedSinceExtension = true;
 
   /**
    * Continues after the step that returned {@code next}, or finds the requested records if that is
@@ -97,9 +101,18 @@ public final class Replay {
     return new ReplayCursor(List.copyOf(ranges), pacer.getDeliveryRecordCount()).format();
   }
 
-  /** Makes the replay count its {@link SurplusOutputs}. */
-  void countSurplus() {
+  /** Makes the replay count its {@link SurplusOutputs}, on at most {@code maxBytes} of state. */
+  void countSurplus(long maxBytes) {
+    maxSurplusBytes = maxBytes;
     surplus = SurplusOutputs.create(context, new StateHistory(context), redelivery, table);
+  }
+
+  /** Releases the state of {@link #countSurplus}, and ends that count. */
+  void closeSurplus() {
+    if (surplus != null) {
+      surplus.close();
+      surplus = null;
+    }
   }
 
   private boolean isStepOver() {
@@ -120,8 +133,13 @@ public final class Replay {
       // A live correction can precede the replayed output until the sink has that.
       pacer.flushRecords();
       reader.extendRange();
+      hasCorrectedSinceExtension = false;
     }
-    return readRange(range, reader, this::isStepOver, this::deliverCorrections);
+    Range rest = readRange(range, reader, this::isStepOver, this::deliverCorrections);
+    // A live correction can also precede a replayed one.
+    return rest == null && hasCorrectedSinceExtension
+        ? new Range(range.partitionId(), reader.getEndOffset(), reader.getEndOffset(), 0, 0)
+        : rest;
   }
 
   /** Returns what remains of the range once {@code isOver}, or null. */
@@ -199,6 +217,11 @@ public final class Replay {
           });
       if (surplus != null) {
         surplus.finishRecords(true);
+        if (surplus.getMemoryBytes() > maxSurplusBytes) {
+          SurplusOutputs.reportUncounted(
+              context, "The former state exceeds maxBytes=" + maxSurplusBytes);
+          closeSurplus();
+        }
       }
     }
     redelivery.addInputCount(records.getRowCount());
@@ -230,6 +253,7 @@ public final class Replay {
                 new Junction.Output(outputs.selectRows(rows, rows.length), null, List.of());
             redelivery.addOutputs(List.of(emitter), Map.of(emitter.nodeKey(), output));
             pacer.addRecords(rows.length);
+            hasCorrectedSinceExtension = true;
           }
         });
     if (surplus != null) {

@@ -229,7 +229,15 @@ final class ReplayRunner {
   private void replayWithoutState(ReplayContext context) {
     Redelivery.requireStateless(context.listNodes());
     Replay steps = new Replay(context, redelivery, start.next());
-    steps.countSurplus();
+    steps.countSurplus(maxStateBytes);
+    try {
+      runSteps(context, steps);
+    } finally {
+      steps.closeSurplus();
+    }
+  }
+
+  private void runSteps(ReplayContext context, Replay steps) {
     while (!steps.isFinished()) {
       steps.runStep();
       ReplayPart.Counts counts = start.counts().addCounts(redelivery.getCounts());

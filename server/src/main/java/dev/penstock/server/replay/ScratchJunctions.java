@@ -268,6 +268,16 @@ final class ScratchJunctions implements AutoCloseable {
     getStore(node).drainDelta();
   }
 
+  /** Gives the held rows that later pass {@code former} the id suffixes of {@code revision}. */
+  void addFormerFlow(FlowGraph former, long revision) {
+    evaluatorsByFormerFlow.computeIfAbsent(
+        former,
+        _ ->
+            createEvaluator(
+                formerJunctions,
+                ids.apply(former).findSuffixes(former.getIngestor().nodeKey(), revision)));
+  }
+
   private FlowEvaluator getFormerEvaluator(FlowGraph former) {
     return evaluatorsByFormerFlow.computeIfAbsent(
         former,

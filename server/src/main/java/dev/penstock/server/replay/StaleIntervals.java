@@ -52,7 +52,8 @@ final class StaleIntervals implements AutoCloseable {
             List.of(),
             endRevision,
             false,
-            (node, _, rows) -> addDelivered(node, rows));
+            (node, _, rows) -> addDelivered(node, rows),
+            null);
   }
 
   /** Call it before each entry of the corrected evaluation, with its ingest time. */

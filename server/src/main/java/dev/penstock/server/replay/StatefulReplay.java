@@ -87,6 +87,7 @@ final class StatefulReplay implements AutoCloseable {
   private final @Nullable StaleIntervals staleIntervals;
   private final @Nullable LaterCorrections laterCorrections;
   private @Nullable SurplusOutputs surplus;
+  private @Nullable SurplusHeldOutputs heldSurplus;
 
   private final ArrayDeque<StateHistory.Boundary> boundaries;
   private final long plannedCount;
@@ -117,6 +118,7 @@ final class StatefulReplay implements AutoCloseable {
 
   private @Nullable Input lastInput;
   private boolean hasFinishedHolders;
+  private boolean needsExtension = true;
 
   /** Whether an output can belong to the range, which need not have a record in this part. */
   private boolean hasReachedRange;
@@ -192,6 +194,10 @@ final class StatefulReplay implements AutoCloseable {
             .dropWhile(node -> !node.getLogic().hasSort())
             .anyMatch(node -> node.getLogic().hasKeyedState());
     holders.forEach(node -> unreleasedKeys.add(node.nodeKey()));
+    if (pass == Pass.VERIFY
+        && holders.stream().anyMatch(DuplicateOrderCheck::deduplicatesHeldRows)) {
+      warmUp.setHeldRowListener(this::verifyHeldRows);
+    }
     holdingNanos = WarmUpPlanner.computeHorizonNanos(context, holders);
     boundaries = new ArrayDeque<>(history.getBoundaries());
     merger = new PartitionMerger(replay.splits());
@@ -227,6 +233,8 @@ final class StatefulReplay implements AutoCloseable {
           .forEach(
               input -> table.addPartition(input.partition.getId(), input.reader::readEndNumber));
       surplus = SurplusOutputs.create(context, history, redelivery, table);
+    } else if (pass == Pass.VERIFY) {
+      heldSurplus = SurplusHeldOutputs.create(context, history, keptWindows, ranges, replay);
     }
   }
 
@@ -284,7 +292,10 @@ final class StatefulReplay implements AutoCloseable {
               || nodes.stream()
                   .dropWhile(node -> !node.holdsRows())
                   .anyMatch(node -> node.getLogic().hasLaterState());
-      correctionIds.verifyParts(hasDependentState ? 0 : warmUpEndNanos, redelivery);
+      correctionIds.verifyParts(hasDependentState ? 0 : warmUpEndNanos);
+    }
+    if (heldSurplus != null) {
+      heldSurplus.countSurplus(redelivery);
     }
   }
 
@@ -361,9 +372,7 @@ final class StatefulReplay implements AutoCloseable {
   @Override
   public void close() {
     scratch.close();
-    if (surplus != null) {
-      surplus.close();
-    }
+    closeSurplus();
     if (correctionIds != null) {
       correctionIds.close();
     }
@@ -373,17 +382,19 @@ final class StatefulReplay implements AutoCloseable {
   }
 
   /**
-   * A live correction can precede the replayed output until the sink has that. Returns true once.
+   * A live correction can precede the replayed output until the sink has that, and a replayed
+   * correction too. Returns false once an extension has had none.
    */
   private boolean extendForCorrections() {
     if (pass != Pass.DELIVER
         || laterCorrections == null
         || request.installState()
-        || plannedStepCount != Long.MAX_VALUE) {
+        || !needsExtension) {
       return false;
     }
     pacer.flushRecords();
-    plannedStepCount = stepCount;
+    needsExtension = false;
+    plannedStepCount = Math.min(plannedStepCount, stepCount);
     extendRanges();
     return true;
   }
@@ -400,14 +411,31 @@ final class StatefulReplay implements AutoCloseable {
     return correctionIds.readToEnd();
   }
 
-  private void checkMemory() {
-    if (surplus != null && scratch.getMemoryBytes() + surplus.getMemoryBytes() > maxStateBytes) {
+  private void closeSurplus() {
+    if (surplus != null) {
       surplus.close();
       surplus = null;
-      context.gaps.add(
-          "The former and the rebuilt state exceed maxBytes=%d, so the replay has not counted the outputs that only the former steps gave"
-              .formatted(maxStateBytes));
     }
+    if (heldSurplus != null) {
+      heldSurplus.close();
+      heldSurplus = null;
+    }
+  }
+
+  private void checkSurplusMemory() {
+    if ((surplus != null || heldSurplus != null)
+        && scratch.getMemoryBytes()
+                + (surplus == null ? 0 : surplus.getMemoryBytes())
+                + (heldSurplus == null ? 0 : heldSurplus.getMemoryBytes())
+            > maxStateBytes) {
+      closeSurplus();
+      SurplusOutputs.reportUncounted(
+          context, "The former and the rebuilt state exceed maxBytes=" + maxStateBytes);
+    }
+  }
+
+  private void checkMemory() {
+    checkSurplusMemory();
     if (scratch.getMemoryBytes()
             + sharedKeys.getMemoryBytes()
             + (duplicates == null ? 0 : duplicates.getMemoryBytes())
@@ -434,15 +462,25 @@ final class StatefulReplay implements AutoCloseable {
     if (staleIntervals != null) {
       staleIntervals.advanceTime(timeNanos);
     }
+    if (heldSurplus != null) {
+      heldSurplus.advanceTime(timeNanos, maxStateBytes);
+      checkSurplusMemory();
+    }
     warmUp.advanceTime(timeNanos);
   }
 
   private void addIntervals(FlowNode node, long splitRevision, Intervals intervals) {
+    if (!hasReachedRange && intervals.isWindow() && intervals.records().getRowCount() > 0) {
+      keptWindows.checkWarmUpEmission(node);
+    }
     if (correctionIds != null) {
       correctionIds.addCorrected(node, splitRevision, intervals);
     }
     if (staleIntervals != null) {
       staleIntervals.addReplayed(node, intervals);
+    }
+    if (heldSurplus != null) {
+      heldSurplus.addIntervals(node, intervals);
     }
   }
 
@@ -601,6 +639,11 @@ final class StatefulReplay implements AutoCloseable {
     }
   }
 
+  private void verifyHeldRows(FlowNode holder, Records rows) {
+    Objects.requireNonNull(duplicates).addHeldRows(holder, rows, latestNanos);
+    Objects.requireNonNull(expiries).addHeldRows(holder, rows);
+  }
+
   private void addOutputs(Map<Long, Junction.Output> outputs) {
     outputs.forEach((nodeKey, output) -> verifyRecords(nodeKey, output.records()));
     if (sortOrder != null) {
@@ -610,6 +653,13 @@ final class StatefulReplay implements AutoCloseable {
       surplus.subtractOutputs(outputs);
     }
     Junction.Output emitted = outputs.get(emitter.nodeKey());
+    // Only a held row can be in the warm-up here, and in the range in the live graph.
+    if (heldSurplus != null && emitted != null && (hasReachedRange || !holders.isEmpty())) {
+      heldSurplus.addReplayed(
+          correctionIds == null
+              ? emitted.records()
+              : correctionIds.replaceIds(emitted.records(), new BitSet()));
+    }
     if (laterCorrections != null && hasReachedRange && emitted != null) {
       for (int row = 0; row < emitted.records().getRowCount(); row++) {
         if (isRequested(emitted.records(), row)) {
@@ -641,6 +691,7 @@ final class StatefulReplay implements AutoCloseable {
       redelivery.addOutputs(
           List.of(emitter), Map.of(emitter.nodeKey(), new Junction.Output(part, null, List.of())));
       pacer.addRecords(part.getRowCount());
+      needsExtension = true;
       row += part.getRowCount();
     }
   }

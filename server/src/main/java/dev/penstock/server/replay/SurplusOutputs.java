@@ -2,9 +2,7 @@ package dev.penstock.server.replay;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.RepairEvent;
 import dev.penstock.control.api.ReplayRequest;
@@ -28,7 +26,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Finds the outputs that a record had under its own revision and lacks in the replay, which stay at
- * the sink. No step of the path may hold rows. Blocks; confined to one thread.
+ * the sink. {@link SurplusHeldOutputs} does so if a step holds rows or emits intervals. Blocks;
+ * confined to one thread.
  */
 final class SurplusOutputs implements AutoCloseable {
   private final ReplayContext context;
@@ -40,13 +39,9 @@ final class SurplusOutputs implements AutoCloseable {
   private final long emitterKey;
   private final boolean hasState;
 
-  /** The fields by which the sink identifies a row, instead of its id. */
   private final List<String> keyNames;
 
   private final Map<List<Object>, Optional<FlowGraph>> flowsByPeriodAndIngestor = new HashMap<>();
-
-  /** Those of the former flows that have the id suffixes of their revisions. */
-  private final Set<FlowGraph> restoredFlows = Sets.newIdentityHashSet();
 
   private boolean comparesSuffixes;
 
@@ -59,7 +54,7 @@ final class SurplusOutputs implements AutoCloseable {
   /** The rows of {@link #inputs} that have a former output. */
   private final BitSet formerRows = new BitSet();
 
-  /** The repairs of the emitter's backlog whose records had not been delivered, newest first. */
+  /** Newest first. */
   private final List<PathHistory.Repair> backlogRepairs;
 
   /** Whether the former outputs of {@link #inputs} were discarded. */
@@ -81,22 +76,10 @@ final class SurplusOutputs implements AutoCloseable {
     this.history = history;
     this.redelivery = redelivery;
     this.table = table;
-    FlowNode emitter = context.getEmitter();
-    emitterKey = emitter.nodeKey();
+    emitterKey = context.getEmitter().nodeKey();
     hasState = !context.listStatefulNodes().isEmpty();
-    // A reprocess evaluates no stateful junction again, so it mixes two versions of such a path.
-    backlogRepairs =
-        history.getRepairs().stream()
-            .filter(repair -> repair.nodeId().equals(emitter.nodeId()) && repair.event().isExact())
-            .filter(repair ->
-                repair.event().kind() == RepairEvent.Kind.OUTPUTS_DISCARDED
-                    || (repair.event().kind() == RepairEvent.Kind.OUTPUTS_REPROCESSED && !hasState))
-            .toList();
-    int timeIndex = LaterCorrections.findTimeField(context);
-    keyNames =
-        timeIndex < 0
-            ? UpsertTable.listKeyFields(context)
-            : List.of(emitter.outputSchema().getField(timeIndex).name());
+    backlogRepairs = listBacklogRepairs(context, history);
+    keyNames = listKeyNames(context);
     planner = new FormerFlowPlanner(context).includeEmitter();
     former =
         new ScratchJunctions(
@@ -120,13 +103,45 @@ final class SurplusOutputs implements AutoCloseable {
         context.listStatefulNodes().isEmpty()
             ? new PathHistory(context, null, period -> period.startsBefore(request))
             : states.getPathHistory();
-    boolean hasOtherSteps =
-        history.getPeriods().stream()
-            .filter(period ->
-                period.endRevision() > request.fromRevision()
-                    && period.endNanos() > request.fromNanos())
-            .anyMatch(period -> !period.path().equals(history.getPeriods().getLast().path()));
-    return hasOtherSteps ? new SurplusOutputs(context, states, history, redelivery, table) : null;
+    return hasOtherSteps(request, history)
+        ? new SurplusOutputs(context, states, history, redelivery, table)
+        : null;
+  }
+
+  /** Returns whether the path has had other definitions since the start of the range. */
+  static boolean hasOtherSteps(ReplayRequest request, PathHistory history) {
+    return history.getPeriods().stream()
+        .filter(period ->
+            period.endRevision() > request.fromRevision()
+                && period.endNanos() > request.fromNanos())
+        .anyMatch(period -> !period.path().equals(history.getPeriods().getLast().path()));
+  }
+
+  /** Returns the repairs of the emitter's backlog whose records had not been delivered. */
+  static List<PathHistory.Repair> listBacklogRepairs(ReplayContext context, PathHistory history) {
+    // A reprocess evaluates no stateful junction again, so it mixes two versions of such a path.
+    return history.getRepairs().stream()
+        .filter(
+            repair -> repair.nodeId().equals(context.request.nodeId()) && repair.event().isExact())
+        .filter(repair ->
+            repair.event().kind() == RepairEvent.Kind.OUTPUTS_DISCARDED
+                || (repair.event().kind() == RepairEvent.Kind.OUTPUTS_REPROCESSED
+                    && context.listStatefulNodes().isEmpty()))
+        .toList();
+  }
+
+  /** Returns the fields by which the sink identifies a row, instead of its id. */
+  static List<String> listKeyNames(ReplayContext context) {
+    int timeIndex = LaterCorrections.findTimeField(context);
+    return timeIndex < 0
+        ? UpsertTable.listKeyFields(context)
+        : List.of(context.getEmitter().outputSchema().getField(timeIndex).name());
+  }
+
+  /** Makes the replay inexact, without refusing its corrections. */
+  static void reportUncounted(ReplayContext context, String cause) {
+    context.gaps.add(
+        cause + ", so the replay has not counted the outputs that only the former steps gave");
   }
 
   /** Builds the former state from a record before the range, as {@link ScratchJunctions} does. */
@@ -162,7 +177,7 @@ final class SurplusOutputs implements AutoCloseable {
     if (!isFormer && !hasState) {
       return;
     }
-    comparesSuffixes = isFormer && restoredFlows.contains(version);
+    comparesSuffixes = isFormer;
     inputs = records;
     balances = new int[records.getRowCount()];
     try {
@@ -263,6 +278,20 @@ final class SurplusOutputs implements AutoCloseable {
             .orElse(null);
   }
 
+  /**
+   * A junction that has left the path gets no warm-up. That is right if the range added it, and a
+   * {@code deduplicate} then only passes more.
+   */
+  private boolean lacksEarlierState(FlowNode node) {
+    return node.hasStep("state")
+        && context.listStatefulNodes().stream()
+            .noneMatch(other -> other.nodeKey() == node.nodeKey())
+        && history.getPeriods().stream()
+            .filter(period -> period.startsBefore(context.request))
+            .filter(period -> period.endRevision() >= context.request.fromRevision())
+            .anyMatch(period -> period.path().hasStep(node.nodeId(), "state"));
+  }
+
   private @Nullable FlowGraph planVersion(PathHistory.Period period, String ingestorId) {
     PathDefinitions path = period.path();
     PathDefinitions currentPath = history.getPeriods().getLast().path();
@@ -270,27 +299,27 @@ final class SurplusOutputs implements AutoCloseable {
     boolean hasSameSink =
         emitter != null
             && Objects.equals(context.findDestination(emitter), context.getEmitter().destination());
-    FlowGraph planned =
-        hasSameSink && !path.equals(currentPath) ? planner.planFlow(path, ingestorId) : null;
-    if (planned == null
-        || planned.nodes().isEmpty()
-        || !selectInputs(path).equals(selectInputs(currentPath))) {
+    if (!hasSameSink || path.equals(currentPath)) {
+      return null;
+    }
+    FlowGraph planned = planner.planFlow(path, ingestorId);
+    if (planned == null || planned.nodes().stream().anyMatch(this::lacksEarlierState)) {
+      reportUncounted(
+          context,
+          "The steps of revision %d are no longer valid, or had state that is no longer on the path"
+              .formatted(period.revision()));
+      return null;
+    }
+    if (planned.nodes().isEmpty()) {
       return planned;
     }
-    // Only current nodes have the keys under which the history stores their suffixes.
-    FlowGraph restored =
-        new FlowGraph(
-            context
-                .readIds(planned)
-                .findSuffixes(
-                    planned.getIngestor().nodeKey(),
-                    Math.max(period.revision(), context.request.fromRevision())),
-            List.of());
-    restoredFlows.add(restored);
-    return restored;
-  }
-
-  private static Map<String, JsonNode> selectInputs(PathDefinitions path) {
-    return Maps.transformValues(path.nodes(), definition -> definition.path("inputs"));
+    // A node that has left the path gets its stored suffixes by its name.
+    return new FlowGraph(
+        context
+            .readIds(planned)
+            .findSuffixes(
+                planned.getIngestor().nodeKey(),
+                Math.max(period.revision(), context.request.fromRevision())),
+        List.of());
   }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,7 @@ final class WarmUpEvaluator {
   private long passedRevision;
 
   private long nowNanos;
+  private BiConsumer<FlowNode, Records> heldRowListener = (_, _) -> {};
 
   /** Call it before {@code scratch} has evaluated a record. */
   WarmUpEvaluator(
@@ -93,6 +95,15 @@ final class WarmUpEvaluator {
         switchTimes.add(request.fromNanos());
       }
     }
+  }
+
+  /**
+   * Passes the rows that a junction releases to {@code listener}, before its later steps. Call it
+   * before the first record.
+   */
+  void setHeldRowListener(BiConsumer<FlowNode, Records> listener) {
+    heldRowListener = listener;
+    scratch.setFormerVersions(formerFlows.junctions, this::evaluateHeldRows);
   }
 
   /** Call it with the time of each entry and boundary, before that can start the range. */
@@ -274,6 +285,7 @@ final class WarmUpEvaluator {
 
   /** Passes each run of {@code rows}, which {@code holder} has released, through its version. */
   private void evaluateHeldRows(FlowNode holder, Records rows) {
+    heldRowListener.accept(holder, rows);
     for (int start = 0, end; start < rows.getRowCount(); start = end) {
       Version version = findRowVersion(holder, rows, start);
       end = start + 1;
@@ -293,7 +305,7 @@ final class WarmUpEvaluator {
   }
 
   private Version findRowVersion(FlowNode holder, Records rows, int row) {
-    if (holder.getLogic().hasWindow()) {
+    if (holder.getLogic().hasWindow() || formerFlows.isEmpty()) {
       return findFlow(
           holder.nodeKey(),
           hasReachedRange.getAsBoolean() ? Long.MAX_VALUE : rows.getRevision(row));

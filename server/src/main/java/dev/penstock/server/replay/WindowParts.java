@@ -3,7 +3,6 @@ package dev.penstock.server.replay;
 import com.google.common.hash.Hashing;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.LongColumn;
-import dev.penstock.core.data.Records;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Intervals;
 import dev.penstock.operator.state.ByteReader;
@@ -12,15 +11,12 @@ import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +50,6 @@ final class WindowParts implements AutoCloseable {
   private final Map<String, Long> lateNanosByNodeId = new TreeMap<>();
 
   private long surplusCount;
-
-  /** By a hash of the window and its split, the id of a part of the range without a correction. */
-  private final Map<Long, String> uncorrectedIds = new LinkedHashMap<>();
 
   /** Is 0 if each open window has as many records in the live graph as in the replay. */
   private long openChecksum;
@@ -119,17 +112,6 @@ final class WindowParts implements AutoCloseable {
         dividedNanosByNodeId.put(node.nodeId(), nowNanos);
       }
       surplusCount += computeSurplus(counts, firstSplit);
-      long partHash =
-          Hashing.farmHashFingerprint64().hashBytes(window).asLong()
-              + (movesRows ? 0 : splitRevision);
-      if (!isDelivered) {
-        uncorrectedIds.remove(partHash);
-      } else if (!isOpen
-          && (movesRows ? counts.values().stream() : Stream.of(merged))
-              .allMatch(count -> count.correctedCount == 0)
-          && isInRange(windows.records(), row)) {
-        uncorrectedIds.put(partHash, windows.records().getId(row));
-      }
       if (movedParts != null) {
         movedParts.setParts(
             window, listUnmatched(counts, firstSplit, 1), listUnmatched(counts, firstSplit, -1));
@@ -150,17 +132,6 @@ final class WindowParts implements AutoCloseable {
                 * Hashing.farmHashFingerprint64().hashBytes(window).asLong();
       }
     }
-  }
-
-  private boolean isInRange(Records windows, int row) {
-    return windows.getRevision(row) >= context.request.fromRevision()
-        && windows.getRevision(row) < context.request.beforeRevision()
-        && windows.getIngestTimeNanos(row) >= context.request.fromNanos();
-  }
-
-  /** Call it after both evaluations have ended. */
-  Collection<String> listUncorrectedIds() {
-    return uncorrectedIds.values();
   }
 
   void evictEntries(int rowCount, long nowNanos) {

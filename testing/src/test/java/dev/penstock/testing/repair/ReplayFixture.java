@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -72,6 +74,20 @@ abstract class ReplayFixture extends RepairFixture {
             YAMLMapper.shared()
                 .readTree("{kind: junction, inputs: [" + input + "], steps: [" + steps + "]}"));
     return api.post("/v1/changes", change).path("revision").asString();
+  }
+
+  final void sendValue(String ingestorId, String key, long value) throws IOException {
+    api.send(
+        "POST",
+        "/v1/ingestors/%s/records".formatted(ingestorId),
+        Map.of(
+            "Content-Type",
+            "application/x-ndjson",
+            "Penstock-Producer-Id",
+            UUID.randomUUID().toString(),
+            "Penstock-Sequence",
+            "1"),
+        ("{\"key\":\"" + key + "\",\"value\":" + value + "}").getBytes(StandardCharsets.UTF_8));
   }
 
   final Map<String, JsonNode> getLatestById(String path) {

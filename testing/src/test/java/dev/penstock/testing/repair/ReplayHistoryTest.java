@@ -3,12 +3,10 @@ package dev.penstock.testing.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.MethodOrderer;
@@ -97,17 +95,7 @@ class ReplayHistoryTest extends ReplayFixture {
 
     void sendValues(String ingestor, long... values) throws IOException {
       for (long value : values) {
-        api.send(
-            "POST",
-            "/v1/ingestors/%s.%s/records".formatted(name, ingestor),
-            Map.of(
-                "Content-Type",
-                "application/x-ndjson",
-                "Penstock-Producer-Id",
-                UUID.randomUUID().toString(),
-                "Penstock-Sequence",
-                "1"),
-            ("{\"key\":\"" + key + "\",\"value\":" + value + "}").getBytes(StandardCharsets.UTF_8));
+        sendValue(name + "." + ingestor, key, value);
       }
     }
 

@@ -15,6 +15,14 @@ class ReplayOutputsTest extends ReplayFixture {
   private static final String COUNT = "{state: {count: {initial: 0, update: state.count + 1}}}, ";
   private static final String WINDOW =
       "{set: {time: timestamp(value)}}, {window: {time: time, size: 100s, idleTimeout: 1h}}";
+  private static final String SUM =
+      "{set: {time: timestamp(value)}}, {window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}";
+  private static final String SORT =
+      "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 50s, idleTimeout: 1h}}";
+  private static final String RESAMPLE =
+      "{set: {time: timestamp(value)}}, {resample: {time: time, counter: value, every: 50s, as: usage%s}}";
+  private static final String PASS = "{filter: value >= 0}";
+  private static final String BELOW_THREE = "{filter: value < 3}";
 
   /**
    * The values 7 and 14 are readings of one key and time. The value 8 is another key's, and keeps
@@ -191,6 +199,159 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(getLatestById(name)).hasSize(1 + surplusCount);
   }
 
+  /** The bad change passes the record only through a second input, which has an id suffix. */
+  @ParameterizedTest
+  @CsvSource({"rewired, value < 0", "rewiredBoth, value > 0"})
+  void countsAnOutputOfAnInputThatOnlyTheBadChangeHad(String name, String condition)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    pipeline.applyText(formatGraph(name, "step", formatJunction("step", "source", PASS)));
+    String badRevision =
+        pipeline.applyText(
+            formatGraph(
+                name,
+                "step, copy",
+                formatJunction("step", "source", "{filter: " + condition + "}"),
+                formatJunction("copy", "source", PASS)));
+    pipeline.sendValues(1, 1);
+    pipeline.applyText(formatGraph(name, "step", formatJunction("step", "source", PASS)));
+
+    assertSurplus(replayFrom(pipeline, name, badRevision), 1);
+    assertThat(getLatestById(name)).hasSize(2);
+  }
+
+  /** The bad change inserts the junction {@code extra}, and replaces the filter. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "insertedSet | {set: {value: value * 2}} | value < 6 | 0",
+        "insertedCopy | {explode: {values: '[value]', as: part}} | value < 3 | 2",
+        "insertedState | " + COUNT + PASS + " | value < 3 | 0",
+        "insertedStateSurplus | " + COUNT + PASS + " | value < 4 | 1"
+      })
+  void countsTheOutputsOfAJunctionThatOnlyTheBadChangeHad(
+      String name, String steps, String condition, int surplusCount) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph = formatGraph(name, "step", formatJunction("step", "source", BELOW_THREE));
+    pipeline.applyText(graph);
+    String badRevision =
+        pipeline.applyText(
+            formatGraph(
+                name,
+                "step",
+                formatJunction("extra", "source", steps),
+                formatJunction("step", "extra", "{filter: " + condition + "}")));
+    pipeline.sendValues(1, 3);
+    pipeline.applyText(graph);
+
+    assertSurplus(replayFrom(pipeline, name, badRevision), surplusCount);
+    assertThat(getLatestById(name)).hasSize(2 + surplusCount);
+  }
+
+  @Test
+  void isInexactIfOnlyTheBadChangeHadAWindow() throws IOException {
+    Pipeline pipeline = createPipeline("formerWindow");
+    String badRevision = pipeline.applyGraph(WINDOW, "formerWindow");
+    pipeline.sendValues(1, 1);
+    pipeline.applyGraph(PASS, "formerWindow");
+
+    JsonNode replay = replayFrom(pipeline, "formerWindow", badRevision);
+
+    assertThat(getLatestById("formerWindow")).hasSize(2);
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+  }
+
+  /**
+   * The junction {@code holder} has the values 1 to 3 at the revert, which edits only {@code step}.
+   * The windows of the values 101 to 103 leave under the revert, and the sorted records under their
+   * own revision.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "laterWindow | " + SUM + " | value % 100 > 1 | 1",
+        "laterWindowExact | " + SUM + " | value % 100 < 2 | 0",
+        "laterSort | " + SORT + " | value % 100 > 1 | 2",
+        "laterSortExact | " + SORT + " | value % 100 < 2 | 0"
+      })
+  void countsTheSurplusOfAFilterBehindHeldRows(
+      String name, String holder, String condition, int surplusCount) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph =
+        formatGraph(
+            name,
+            "step",
+            formatJunction("holder", "source", holder),
+            formatJunction("step", "holder", "{filter: CONDITION}"));
+    pipeline.applyText(graph.replace("CONDITION", "value % 100 < 3"));
+    String badRevision = pipeline.applyText(graph.replace("CONDITION", condition));
+    sendValues(name, 1, 2, 3, 101, 102, 103);
+    String revertRevision = pipeline.applyText(graph.replace("CONDITION", "value % 100 < 3"));
+    sendValues(name, 201, 202, 203);
+
+    assertSurplus(
+        replayFrom(pipeline, name, badRevision, "--before-revision", revertRevision), surplusCount);
+    assertThat(getLatestById(name)).hasSize(4 + surplusCount);
+  }
+
+  /** The bad filter passes the intervals of a third key, or drops those of the second. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "laterResample | '' | true | 1",
+        "laterResampleExact | '' | key == \"k1\" | 0",
+        "laterVersions | , correctFor: 1h | true | 1",
+        "laterVersionsExact | , correctFor: 1h | key == \"k1\" | 0"
+      })
+  void countsTheSurplusOfAFilterBehindAResample(
+      String name, String properties, String condition, int surplusCount) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String steps = RESAMPLE.formatted(properties) + ", {filter: '%s'}";
+    String badRevision = pipeline.applyGraph(steps.formatted(condition), name);
+    sendValues(name, 1, 2, 3, 101, 102, 103, 201, 202, 203);
+    pipeline.applyGraph(steps.formatted("key != \"k3\""), name);
+
+    JsonNode replay = replayFrom(pipeline, name, badRevision, "--install-state");
+
+    long deliveredCount =
+        getLatestById(name).values().stream()
+            .filter(row -> row.path("key").asString().equals("k3"))
+            .count();
+    assertThat(deliveredCount > 0).isEqualTo(surplusCount > 0);
+    assertSurplus(replay, (int) deliveredCount);
+  }
+
+  private static void assertSurplus(JsonNode replay, int surplusCount) {
+    assertThat(replay.path("surplusOutputs").asInt()).as(replay.toString()).isEqualTo(surplusCount);
+    assertThat(replay.path("exact").asBoolean()).as(replay.toString()).isEqualTo(surplusCount == 0);
+  }
+
+  /** The key of a value is its remainder modulo 100. */
+  private void sendValues(String name, int... values) throws IOException {
+    for (int value : values) {
+      sendValue(name + ".source", "k" + value % 100, value);
+    }
+  }
+
+  private static String formatJunction(String nodeName, String input, String steps) {
+    return "%s: {kind: junction, inputs: [%s], steps: [%s]}".formatted(nodeName, input, steps);
+  }
+
+  private String formatGraph(String name, String emitterInputs, String... junctions) {
+    return """
+    pipelines:
+      %s:
+        nodes:
+          source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+          %s
+          out: {kind: emitter, inputs: [%s], sink: {type: http, url: "%s"}}
+    """
+        .formatted(name, String.join("\n      ", junctions), emitterInputs, sink.getUrl(name));
+  }
+
   /** The value 14 corrects 7, the last record of the range, once the replay has started. */
   @ParameterizedTest
   @CsvSource({"concurrentPoint, ''", "countedConcurrentPoint, '" + COUNT + "'"})
@@ -220,6 +381,38 @@ class ReplayOutputsTest extends ReplayFixture {
         assertThat(api.get("/v1/replays/" + replayId).path("state").asString()).isEqualTo("done"));
     waitUntil(
         () -> assertThat(readPoints(name)).containsEntry("k0", 140L).containsEntry("k6", 60L));
+  }
+
+  /** Each value from 8 on corrects the point of the value that is lower by 7. */
+  @ParameterizedTest
+  @CsvSource({"repeatedPoint, ''", "countedRepeatedPoint, '" + COUNT + "'"})
+  void keepsAnInfluxCorrectionThatArrivesAmongTheReplayedOnes(String name, String steps)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph = formatInfluxGraph(name, steps);
+    String badRevision = pipeline.applyText(graph.formatted(0));
+    pipeline.sendValues(1, 7);
+    String revertRevision = pipeline.applyText(graph.formatted(10));
+    pipeline.sendValues(8, 14);
+    waitUntil(() -> assertThat(sink.getAllLines(name)).hasSizeGreaterThanOrEqualTo(14));
+    String replayId =
+        replayFrom(
+                pipeline,
+                name,
+                badRevision,
+                "--before-revision",
+                revertRevision,
+                "--rate=2",
+                "--detach")
+            .path("id")
+            .asString();
+    waitUntil(() -> assertThat(sink.getAllLines(name)).hasSizeGreaterThan(21));
+
+    pipeline.sendValues(15, 21);
+
+    waitUntil(() ->
+        assertThat(api.get("/v1/replays/" + replayId).path("state").asString()).isEqualTo("done"));
+    waitUntil(() -> assertThat(readPoints(name).values()).allMatch(value -> value >= 150));
   }
 
   @Test

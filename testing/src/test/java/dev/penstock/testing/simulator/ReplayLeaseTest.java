@@ -208,6 +208,16 @@ final class ReplayLeaseTest {
       long recordsPerSecond,
       boolean rebuildsState,
       boolean installsState) {
+    return planReplay(cluster, replayId, 1, recordsPerSecond, rebuildsState, installsState);
+  }
+
+  static ReplayJob planReplay(
+      ScriptedCluster cluster,
+      String replayId,
+      long fromRevision,
+      long recordsPerSecond,
+      boolean rebuildsState,
+      boolean installsState) {
     return cluster.members.awaitAt(
         () -> "data-4",
         member ->
@@ -219,7 +229,7 @@ final class ReplayLeaseTest {
                       new ReplayRequest(
                           "p.out",
                           flows.revision(),
-                          1,
+                          fromRevision,
                           0,
                           Long.MAX_VALUE,
                           false,
@@ -237,7 +247,7 @@ final class ReplayLeaseTest {
                 }));
   }
 
-  private static void submitReplay(ScriptedCluster cluster, ReplayJob planned) {
+  static void submitReplay(ScriptedCluster cluster, ReplayJob planned) {
     cluster.members.awaitAt(
         () -> "data-4", member -> member.control().getJobs().startReplay(planned));
   }

@@ -315,6 +315,11 @@ final class ReplayRun {
         listErrors(replay).stream().allMatch(error -> error.contains("Replay again once")));
     for (ReplayPart part : replay.parts()) {
       RunChecker.requireEqual("Failures of " + replayId, List.of(), part.counts().samples());
+      // A bad change only drops or alters records, but a dropped one lets its duplicate pass.
+      if (graph.job != ReplayGraph.Job.DEDUPLICATE) {
+        RunChecker.requireEqual(
+            "Surplus outputs of " + replayId, List.of(), part.counts().surplusIds());
+      }
     }
     RunChecker.requireEqual(
         "Without allowPartial, only a refused replay is inexact",

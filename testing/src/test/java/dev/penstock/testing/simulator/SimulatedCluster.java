@@ -47,6 +47,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The production control plane, data plane and logs on simulated servers. */
@@ -101,6 +102,9 @@ final class SimulatedCluster {
    * The length of the text that sources add to some readings, so that logs checkpoint and spill.
    */
   final int maxPaddingLength;
+
+  /** Selects the reports of the data plane that are lost, as in a failover. */
+  Predicate<Report> losesReport = _ -> false;
 
   /** Receives each slice item before its server applies it. */
   BiConsumer<String, SliceItem> receivedSliceListener = (_, _) -> {};
@@ -318,6 +322,14 @@ final class SimulatedCluster {
         Duration.ofMillis(500), () -> attemptCall(gateways, request, result, onSuccess));
   }
 
+  private Consumer<Report> filterReports(Consumer<Report> reporter) {
+    return report -> {
+      if (!losesReport.test(report)) {
+        reporter.accept(report);
+      }
+    };
+  }
+
   /** Lets the listeners observe the slice, as the leader has rendered it. */
   private SliceConsumer passSlices(
       String server, Queue<List<SliceItem>> unappliedSlices, ShardRouter router) {
@@ -417,7 +429,7 @@ final class SimulatedCluster {
               },
               planes.isEmpty() ? sinks : createSinks(loop),
               COMPILER,
-              router.createReporter(planes.size()),
+              filterReports(router.createReporter(planes.size())),
               limits,
               stateDisk);
       router.addShard(

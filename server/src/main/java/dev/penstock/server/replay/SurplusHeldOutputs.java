@@ -1,0 +1,200 @@
+package dev.penstock.server.replay;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import dev.penstock.control.api.ReplayJob;
+import dev.penstock.core.data.Batch;
+import dev.penstock.core.data.Records;
+import dev.penstock.engine.execution.StepFailedException;
+import dev.penstock.graph.FlowNode;
+import dev.penstock.operator.Intervals;
+import dev.penstock.operator.state.ByteWriter;
+import dev.penstock.operator.state.PagedStateStore;
+import dev.penstock.operator.state.StateStore;
+import dev.penstock.operator.state.StateTable;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the outputs of the range that the live graph gave and that no output of the replay
+ * replaces, on a path that holds rows or emits intervals. The two evaluations can emit an output at
+ * different times, so it matches them by what identifies a row at the sink. Blocks; confined to one
+ * thread.
+ */
+final class SurplusHeldOutputs implements AutoCloseable {
+  /** An estimate for an entry of a map, with an id. */
+  private static final int BYTES_PER_ENTRY = 160;
+
+  private final ReplayContext context;
+  private final DeliveredIntervals delivered;
+  private final List<String> keyNames;
+
+  /** How much ingest time can lie between the two emissions of one output. */
+  private final long horizonNanos;
+
+  private final PagedStateStore store = (PagedStateStore) StateStore.create();
+
+  /** By the hash of its identity, when the replay last emitted an output. */
+  private final StateTable replayed = store.openTable("replayed");
+
+  /** By the hash of its identity, the id of a delivered output that the replay has not emitted. */
+  private final Map<Long, String> unmatchedIdsByHash = new LinkedHashMap<>();
+
+  /** With {@link RaisedVersions}, the intervals of the current entry, by their ids. */
+  private final Map<String, byte[]> intervalsById = new HashMap<>();
+
+  private long nowNanos;
+
+  private SurplusHeldOutputs(
+      ReplayContext context,
+      StateHistory history,
+      KeptWindowCheck keptWindows,
+      List<ReplayCursor.Range> ranges,
+      ReplayJob replay) {
+    this.context = context;
+    keyNames = SurplusOutputs.listKeyNames(context);
+    horizonNanos =
+        WarmUpPlanner.computeHorizonNanos(
+            context, context.listStatefulNodes(), Set.of("window", "sort", "resample")::contains);
+    delivered =
+        new DeliveredIntervals(
+            context,
+            history,
+            ranges,
+            replay.splits(),
+            Long.MAX_VALUE,
+            false,
+            (node, _, intervals) -> addIntervals(node, intervals),
+            new DeliveredOutputs(context, history, keptWindows, this::addDelivered));
+  }
+
+  /**
+   * Returns null if the range had the current steps, if {@link SurplusOutputs} applies, or if the
+   * replay renumbers versions, which is inexact anyway.
+   */
+  static @Nullable SurplusHeldOutputs create(
+      ReplayContext context,
+      StateHistory history,
+      KeptWindowCheck keptWindows,
+      List<ReplayCursor.Range> ranges,
+      ReplayJob replay) {
+    return (context.emitsIntervals() || context.listNodes().stream().anyMatch(FlowNode::holdsRows))
+            && (context.raisesVersions() || !context.deliversVersions())
+            && SurplusOutputs.hasOtherSteps(context.request, history.getPathHistory())
+        ? new SurplusHeldOutputs(context, history, keptWindows, ranges, replay)
+        : null;
+  }
+
+  /**
+   * Call it before each entry of the replay, with its ingest time. It passes the earlier entries,
+   * unless the memory exceeds {@code maxBytes}.
+   */
+  void advanceTime(long timeNanos, long maxBytes) {
+    nowNanos = Math.max(nowNanos, timeNanos);
+    passEntries(nowNanos - 1, maxBytes);
+    store.drainDelta();
+  }
+
+  /** Call it for each interval of the replay, before the outputs that follow from it. */
+  void addIntervals(FlowNode node, Intervals intervals) {
+    for (int row = 0; context.raisesVersions() && row < intervals.records().getRowCount(); row++) {
+      intervalsById.put(
+          intervals.records().getId(row),
+          CorrectionIds.encodeInterval(node, 0, intervals.getStartNanos(row), intervals, row));
+    }
+  }
+
+  /** Registers outputs of the replay, with the ids that they get at the sink. */
+  void addReplayed(Records records) {
+    for (int row = 0; row < records.getRowCount(); row++) {
+      long hash = hashIdentity(records, row);
+      if (unmatchedIdsByHash.remove(hash) == null || !hasUniqueIdentities()) {
+        byte[] key = Longs.toByteArray(hash);
+        replayed.putEntry(replayed.findAddress(key), key, nowNanos, new ByteWriter(0));
+      }
+    }
+    replayed.evictEntries(records.getRowCount(), delivered.getTimeNanos() - horizonNanos);
+    store.drainDelta();
+  }
+
+  /** Call it after the replay's last output. It counts the surplus in {@code redelivery}. */
+  void countSurplus(Redelivery redelivery) {
+    passEntries(nowNanos, Long.MAX_VALUE);
+    delivered.emitIdleWindows(nowNanos);
+    unmatchedIdsByHash.values().forEach(id -> redelivery.addSurplus(id, 1));
+  }
+
+  long getMemoryBytes() {
+    return delivered.getMemoryBytes()
+        + store.getMemoryBytes()
+        + (long) BYTES_PER_ENTRY * (unmatchedIdsByHash.size() + intervalsById.size());
+  }
+
+  @Override
+  public void close() {
+    delivered.close();
+    store.close();
+  }
+
+  private void passEntries(long untilNanos, long maxBytes) {
+    boolean hasPassed = true;
+    while (hasPassed && getMemoryBytes() <= maxBytes) {
+      intervalsById.clear();
+      try {
+        hasPassed = delivered.passNext(untilNanos);
+      } catch (StepFailedException _) {
+        // The live graph has no output for such a record either.
+      }
+    }
+  }
+
+  private void addDelivered(Records records, int row) {
+    long hash = hashIdentity(records, row);
+    int address = replayed.findAddress(Longs.toByteArray(hash));
+    if (address == StateTable.ABSENT) {
+      unmatchedIdsByHash.put(hash, records.getId(row));
+    } else if (hasUniqueIdentities()) {
+      replayed.deleteEntry(address);
+    }
+  }
+
+  private boolean hasUniqueIdentities() {
+    return keyNames.isEmpty() && !context.raisesVersions();
+  }
+
+  /** Hashes the row's key at the sink, or else its id. A raised version replaces its interval. */
+  private long hashIdentity(Records records, int row) {
+    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    Batch batch = records.batch();
+    if (!keyNames.isEmpty()
+        && keyNames.stream().allMatch(name -> batch.schema().indexOf(name) >= 0)) {
+      hasher.putLong(IdleKeyCheck.hashKey(records, row));
+      for (String name : keyNames) {
+        Object value = batch.getValue(row, batch.schema().indexOf(name));
+        byte[] bytes =
+            value instanceof byte[] raw
+                ? raw
+                : String.valueOf(value).getBytes(StandardCharsets.UTF_8);
+        hasher.putInt(bytes.length).putBytes(bytes);
+      }
+      return hasher.hash().asLong();
+    }
+    String id = records.getId(row);
+    // The longest prefix is the id of the last interval on the row's path.
+    for (int end = id.length();
+        end > 0 && !intervalsById.isEmpty();
+        end = id.lastIndexOf('/', end - 1)) {
+      byte[] interval = intervalsById.get(id.substring(0, end));
+      if (interval != null) {
+        return hasher.putBytes(interval).putUnencodedChars(id.substring(end)).hash().asLong();
+      }
+    }
+    return hasher.putUnencodedChars(id).hash().asLong();
+  }
+}
