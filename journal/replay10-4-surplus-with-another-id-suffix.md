@@ -4,10 +4,11 @@ An independent test of the replay fixes found `ID/1` beside the replayed `ID/0`,
 
 Cause: `SurplusOutputs` compared only the number of a record's outputs.
 
-Fix: It also compares their id suffixes, if the former path had the same nodes and inputs. For a rewired path it still compares numbers, because the planned former nodes lack the keys of their stored suffixes.
+Fix: It also compares their id suffixes. A first version did so only for a path with the same nodes and inputs, but a node that has left the path finds its stored suffixes by its name.
+A junction with keyed state that only the bad change had runs on empty temporary state. If the former path cannot be evaluated, the replay says so and is not exact.
 
-Test: `ReplayOutputsTest.countsAnOutputWithAnotherIdSuffix`.
+Tests: `ReplayOutputsTest.countsAnOutputWithAnotherIdSuffix`, `countsAnOutputOfAnInputThatOnlyTheBadChangeHad`, `countsTheOutputsOfAJunctionThatOnlyTheBadChangeHad` and `isInexactIfOnlyTheBadChangeHadAWindow`.
 
-Cost: One lookup of suffixes for each former version, and a multiset entry for each output.
+Cost: One lookup of suffixes for each former version, and a multiset entry for each output. A replay of a range whose `state` step has since been removed ends with `exact: false`, whatever the sink has.
 
-Generator: The simulator does not check `surplusOutputs`.
+Generator: `ReplayRun` requires a count of 0, and has no bad change that adds outputs.

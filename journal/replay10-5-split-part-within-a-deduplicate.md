@@ -4,9 +4,9 @@ An independent test of the replay fixes split a window long after its last recor
 
 Cause: `ExpiryCheck` read only `expireAfter`. No log stores the time of such a part.
 
-Fix: It also compares rows with equal `fields` against `within`, and refuses the replay if the unknown time decides. It does not check a `deduplicate` in the junction of the window itself.
+Fix: It also compares rows with equal `fields` against `within`, and refuses the replay if the unknown time decides. For a `deduplicate` in the junction of the window itself, the verification passes the released rows to both that check and `DuplicateOrderCheck`, which had the same gap.
 
-Test: None in the repository. An attempt in `ReplayHistoryTest` ended in the same way with and without the fix, and was dropped.
+Tests: `ReplayTimingTest.keepsTheWindowBehindASplitPartWhoseTimeDecidesADuplicate`, which also is the expected failure for the refusal, and `refusesDuplicatesAmongThePartsOfASplitInTheJunctionOfTheWindow`.
 
 Cost: The verification stores one entry for each value of the last `within`.
 
