@@ -6,7 +6,7 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 - A short write failure sets the usable space to 0, which may evict all retained history of an only replica.
 - A wide `resample` read after a long gap may exceed 16 MiB on every later read, and an edit of its `counter` may keep the former reads.
 - `send` may skip a file for an ingestor that takes the name of another which had received it.
-- A replay's warm-up may give a junction of 0.4.0 the corrected functions, and may skip a renamed ingestor's released middle layout.
+- A replay's warm-up may skip a renamed ingestor's released middle layout.
 
 Shown, but against no stated promise: a gap behind `resample` makes one InfluxDB series for each interval, and Protobuf `bytes` fill a `string` as base64.
 

@@ -11,6 +11,8 @@ A first version allowed two further heartbeat intervals, and so missed a window 
 
 Test: `ReplayHistoryTest.repricesAWindowThatBecameIdleWhileItsJunctionWasPaused`, `keepsThePriceOfAPausedWindowIfAnotherIngestorSent`, `keepsThePriceOfAWindowThatBecameIdleJustAfterAPause`.
 
-Cost: That refusal, which an unavailable or disconnected partition can cause too.
+If the junction has reported its windows, the replay first emits only those that were idle when all partitions last had an entry. If it then holds as many as the junction did, it is exact. The three tests require the right rows.
+
+Cost: That refusal where the numbers differ, which an unavailable or disconnected partition can cause too.
 
 Generator: `ReplayGraph` has no idle key before later state. That gap is open.

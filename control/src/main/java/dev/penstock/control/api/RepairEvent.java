@@ -48,7 +48,9 @@ public record RepairEvent(
     /** A discard at an emitter. */
     OUTPUTS_DISCARDED,
     /** A reprocess at an emitter. */
-    OUTPUTS_REPROCESSED
+    OUTPUTS_REPROCESSED,
+    /** An emitter's backlog has gone to another sink. */
+    OUTPUTS_REDIRECTED
   }
 
   public boolean containsRevision(long revision) {
@@ -57,6 +59,21 @@ public record RepairEvent(
 
   public static RepairEvent fromSplit(Report.WindowsSplit split) {
     return new RepairEvent(Kind.SPLIT, "", 0, 0, 0, 0, false, false, null, List.of(), split);
+  }
+
+  public static RepairEvent fromRedirect(String emitterId, long fromRevision, long beforeRevision) {
+    return new RepairEvent(
+        Kind.OUTPUTS_REDIRECTED,
+        emitterId,
+        fromRevision,
+        0,
+        beforeRevision,
+        0,
+        false,
+        false,
+        null,
+        List.of(),
+        null);
   }
 
   public static RepairEvent fromReplay(Kind kind, ReplayJob replay, long epochNanos) {

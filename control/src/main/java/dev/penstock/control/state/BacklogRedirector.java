@@ -3,11 +3,13 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.control.api.RepairEvent;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.LiteralHeaders;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -104,11 +106,17 @@ final class BacklogRedirector {
     backlogs.putNode(node.withSinks(sinks));
 
     boolean replacesHeaders = hasOwnHeaders(redirect);
+    LongSummaryStatistics movedRevisions = new LongSummaryStatistics();
     for (FlowRecord flow : BacklogEditor.getFlows(state, node)) {
       List<TableUpdate.RedirectSegments.Range> ranges = new ArrayList<>();
       for (FlowRecord.Segment segment : select.apply(flow)) {
         FlowRecord.Version version = segment.version();
         String suffix = suffixes.getSuffix(flow, segment);
+        if (!destination.equals(version.destination())) {
+          movedRevisions.accept(segment.openRevision());
+          movedRevisions.accept(
+              segment.isClosed() ? segment.closeRevision() : state.history.getRevision() + 1);
+        }
         if (!destination.equals(version.destination())
             || replacesHeaders
             || !suffix.equals(state.flows.getProgram(version.signature()).getEmitterSuffix())
@@ -118,6 +126,12 @@ final class BacklogRedirector {
       }
       backlogs.redirectSegments(
           new TableUpdate.RedirectSegments(flow.id(), destination, redirect.sinkJson(), ranges));
+    }
+    if (movedRevisions.getCount() > 0) {
+      state.history.addRepair(
+          state.history.getRevision(),
+          RepairEvent.fromRedirect(
+              redirect.nodeId(), movedRevisions.getMin(), movedRevisions.getMax()));
     }
     backlogs.restartTasks(node);
   }

@@ -1,8 +1,10 @@
 package dev.penstock.core.format;
 
+import dev.penstock.core.data.Field;
 import dev.penstock.core.data.Schema;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The formats that ingestors and emitters offer. */
@@ -48,6 +50,24 @@ public final class Formats {
    */
   public static int findPointTimeField(String name, Schema schema) {
     return findByName(name) instanceof InfluxFormat ? InfluxFormat.findTimeField(schema) : -1;
+  }
+
+  /**
+   * Returns the names of the fields that identify a point of line protocol: its event time and its
+   * tags, sorted. It is empty without an event time.
+   */
+  public static List<String> listPointFields(Schema schema, List<String> tagNames) {
+    int timeIndex = InfluxFormat.findTimeField(schema);
+    return timeIndex < 0
+        ? List.of()
+        : Stream.concat(
+                Stream.of(schema.getField(timeIndex).name()),
+                schema.fields().stream()
+                    .filter(
+                        field -> InfluxFormat.isTagField(field, tagNames.contains(field.name())))
+                    .map(Field::name)
+                    .sorted())
+            .toList();
   }
 
   /** Returns the format for a Content-Type header, whose parameters are ignored, or null. */

@@ -64,6 +64,15 @@ final class InfluxFormat implements Format {
     return new InfluxEncoder(schema, keyFields);
   }
 
+  /** {@code isDeclared} tells whether the emitter's {@code tags} have the field. */
+  static boolean isTagField(Field field, boolean isDeclared) {
+    return switch (field.type()) {
+      case STRING -> isDeclared || !field.optional();
+      case INT, BOOL -> isDeclared;
+      default -> false;
+    };
+  }
+
   /** Returns the index of the field that is a line's timestamp, or -1. */
   static int findTimeField(Schema schema) {
     return IntStream.range(0, schema.size())

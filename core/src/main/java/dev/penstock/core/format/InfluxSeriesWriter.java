@@ -60,13 +60,7 @@ final class InfluxSeriesWriter {
     for (int index = 0; index < schema.size(); index++) {
       Field field = schema.getField(index);
       boolean isDeclared = keyFields != null && keyFields.tagNames().contains(field.name());
-      tagFieldSet.set(
-          index,
-          switch (field.type()) {
-            case STRING -> isDeclared || !field.optional();
-            case INT, BOOL -> isDeclared;
-            default -> false;
-          });
+      tagFieldSet.set(index, InfluxFormat.isTagField(field, isDeclared));
     }
     tagFields = tagFieldSet.stream().toArray();
     formerKeyFields =

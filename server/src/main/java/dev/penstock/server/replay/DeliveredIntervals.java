@@ -92,7 +92,7 @@ final class DeliveredIntervals implements AutoCloseable {
       merger.extendRanges();
     }
     List<Origin> origins = readFirstOrigins(merger);
-    laterVersions = new ArrayDeque<>(readVersions(context, origins, outputs != null));
+    laterVersions = new ArrayDeque<>(readVersions(context, origins, outputs));
     addDisconnectedIngestors(
         origins.stream().mapToLong(Origin::ingestTimeNanos).min().orElse(Long.MAX_VALUE));
     version = laterVersions.remove();
@@ -106,7 +106,7 @@ final class DeliveredIntervals implements AutoCloseable {
   static void checkHistory(ReplayContext context, List<Range> ranges) {
     PartitionMerger merger = new PartitionMerger();
     merger.addRanges(context, ranges);
-    readVersions(context, readFirstOrigins(merger), false);
+    readVersions(context, readFirstOrigins(merger), null);
   }
 
   private static List<Origin> readFirstOrigins(PartitionMerger merger) {
@@ -117,11 +117,12 @@ final class DeliveredIntervals implements AutoCloseable {
   }
 
   private static List<FormerGraphs.Version> readVersions(
-      ReplayContext context, List<Origin> origins, boolean reachesEmitter) {
+      ReplayContext context, List<Origin> origins, @Nullable DeliveredOutputs outputs) {
     return new FormerGraphs(
             context,
             origins.stream().mapToLong(Origin::revision).min().orElse(Long.MAX_VALUE),
-            reachesEmitter)
+            outputs != null,
+            outputs != null && outputs.wasRedirected)
         .getVersions();
   }
 

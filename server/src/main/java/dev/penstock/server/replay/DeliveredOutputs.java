@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * emission. Blocks; confined to one thread.
  */
 final class DeliveredOutputs {
+  /** Whether the sink can have got outputs of the range that were meant for a former one. */
+  final boolean wasRedirected;
+
   private final ReplayRequest request;
   private final KeptWindowCheck keptWindows;
   private final long emitterKey;
@@ -43,6 +46,8 @@ final class DeliveredOutputs {
     this.keptWindows = keptWindows;
     this.listener = listener;
     request = context.request;
+    wasRedirected =
+        history.getPathHistory().wasRedirected(request.fromRevision(), request.beforeRevision());
     emitterKey = context.getEmitter().nodeKey();
     discards = SurplusOutputs.listBacklogRepairs(context, history.getPathHistory());
   }

@@ -14,6 +14,7 @@ import dev.penstock.graph.NodeLogic;
 import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.Planner;
+import dev.penstock.graph.Restoration;
 import dev.penstock.operator.Junction;
 import dev.penstock.operator.StateLineage;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -109,6 +111,7 @@ final class FormerFlowPlanner {
       lastIds.add(emitterId);
     }
     List<Operation> operations = new ArrayList<>();
+    Map<String, Restoration> restorations = new HashMap<>();
     path.selectUpstream(lastIds)
         .nodes()
         .forEach((nodeId, definition) -> {
@@ -116,12 +119,18 @@ final class FormerFlowPlanner {
           if (nodeId.equals(emitterId)) {
             convertToRelay(planned);
           }
+          JsonNode version = planned.remove(PathDefinitions.EXPRESSION_VERSION);
+          if (version != null) {
+            restorations.put(nodeId, new Restoration(version.asInt(), false));
+          }
           operations.add(new Operation.Put(nodeId, planned.toString(), false));
         });
     if (operations.isEmpty()) {
       return Optional.of(Graph.EMPTY);
     }
-    Planner planner = new Planner(context.services.compiler(), context.services.connectors());
+    Planner planner =
+        new Planner(context.services.compiler(), context.services.connectors())
+            .withRestorations(restorations);
     return planner.plan(Graph.EMPTY, operations, 1) instanceof PlanResult.Plan plan
         ? Optional.of(plan.graph())
         : Optional.empty();

@@ -16,7 +16,9 @@ import dev.penstock.graph.Operation;
 import dev.penstock.graph.PlanResult;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
+import dev.penstock.graph.Restoration;
 import dev.penstock.graph.StreamChange;
+import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,7 +64,9 @@ final class FormerGraphs {
 
   private final ReplayContext context;
   private final boolean reachesEmitter;
+  private final boolean wasRedirected;
   private final Planner planner;
+  private final ExpressionHistory expressions;
   private final Map<String, FlowNode> currentNodes;
   private final List<Version> versions = new ArrayList<>();
 
@@ -82,13 +86,18 @@ final class FormerGraphs {
    *
    * @param reachesEmitter whether the versions have the whole path, with the emitter wherever that
    *     had its current sink. An invalid one then makes the replay inexact, and refuses nothing
+   * @param wasRedirected whether every former sink then counts as the current one
    */
-  FormerGraphs(ReplayContext context, long firstRevision, boolean reachesEmitter) {
+  FormerGraphs(
+      ReplayContext context, long firstRevision, boolean reachesEmitter, boolean wasRedirected) {
+    this.wasRedirected = wasRedirected;
     this.context = context;
     this.reachesEmitter = reachesEmitter;
     planner = new Planner(context.services.compiler(), context.services.connectors());
     currentNodes = Maps.uniqueIndex(context.listNodes(), FlowNode::nodeId);
     List<ChangeView> changes = readChanges(firstRevision);
+    expressions = new ExpressionHistory(context);
+    changes.forEach(expressions::addChange);
     ArrayDeque<Map<String, String>> laterIds = new ArrayDeque<>();
     for (ChangeView change : changes.reversed()) {
       laterIds.addFirst(currentIds);
@@ -220,10 +229,11 @@ final class FormerGraphs {
     operations.add(new Operation.AllowStateReset());
     // The windows that the change has split are released before it, so all others may be kept.
     operations.add(new Operation.KeepWindows());
-    PlanResult result = planner.plan(graph, operations, revision);
+    Planner restoring = planner.withRestorations(findRestorations(operations, revision));
+    PlanResult result = restoring.plan(graph, operations, revision);
     if (result instanceof PlanResult.Invalid) {
       operations.removeLast();
-      result = planner.plan(graph, operations, revision);
+      result = restoring.plan(graph, operations, revision);
     }
     return switch (result) {
       case PlanResult.Plan valid -> valid.graph();
@@ -232,6 +242,21 @@ final class FormerGraphs {
         yield Graph.EMPTY;
       }
     };
+  }
+
+  /** Returns the junctions that had an earlier {@link ExpressionVersion} at {@code revision}. */
+  private Map<String, Restoration> findRestorations(List<Operation> operations, long revision) {
+    Map<String, Restoration> restorations = new HashMap<>();
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Put put
+          && PathDefinitions.isJunction(GraphJson.MAPPER.readTree(put.definitionJson()))) {
+        int version = expressions.findVersion(put.nodeId(), revision);
+        if (version != ExpressionVersion.CURRENT) {
+          restorations.put(put.nodeId(), new Restoration(version, false));
+        }
+      }
+    }
+    return restorations;
   }
 
   private List<Operation> listOperations(PlanSummary plan) {
@@ -306,9 +331,10 @@ final class FormerGraphs {
     return reachesEmitter
         && definition != null
         && getCurrentId(nodeId).equals(context.request.nodeId())
-        && Objects.equals(
-            context.findDestination(GraphJson.MAPPER.readTree(definition)),
-            context.getEmitter().destination());
+        && (wasRedirected
+            || Objects.equals(
+                context.findDestination(GraphJson.MAPPER.readTree(definition)),
+                context.getEmitter().destination()));
   }
 
   private String getCurrentId(String nodeId) {

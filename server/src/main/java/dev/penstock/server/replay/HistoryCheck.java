@@ -88,7 +88,7 @@ final class HistoryCheck {
       switch (repair.event().kind()) {
         case DISCARD, REPROCESS -> checkBacklogRepair(repair);
         case REPLAY_STARTED -> checkReplayedIds(repair);
-        case REPLAY_APPLIED, SPLIT, OUTPUTS_DISCARDED, OUTPUTS_REPROCESSED -> {}
+        case REPLAY_APPLIED, SPLIT, OUTPUTS_DISCARDED, OUTPUTS_REPROCESSED, OUTPUTS_REDIRECTED -> {}
       }
     }
     if (!context.raisesVersions()) {

@@ -197,6 +197,14 @@ final class IdleRowEmitter {
         hasLoggedHeartbeats() ? Math.min(untilNanos, findHeartbeatEndNanos(holder)) : untilNanos);
   }
 
+  /**
+   * Returns the ingest time up to which every instance of {@code holder} had emitted its idle rows
+   * at {@code timeNanos}.
+   */
+  long findSweptNanos(FlowNode holder, long timeNanos) {
+    return Math.min(timeNanos - getDelayNanos(holder), getSlowestEntryNanos());
+  }
+
   /** Emits those that it may have emitted, and returns whether there were any. */
   boolean emitUncertainRows(FlowNode holder, long timeNanos) {
     long rowCount = scratch.countHeldRows(holder);

@@ -7,6 +7,7 @@ import dev.penstock.graph.FlowNode;
 import dev.penstock.server.inspection.LogReader;
 import dev.penstock.server.replay.StateHistory.Boundary;
 import dev.penstock.slice.Report.WindowsSplit.KeptWindows;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,6 +40,9 @@ final class KeptWindowCheck {
 
   /** The node keys and {@link #limitedRevision}s that {@link #checkWarmUpEmission} has checked. */
   private final Set<List<Long>> checkedEmissions = new HashSet<>();
+
+  /** By node key, the ingest time at which the junction last emitted a window in the warm-up. */
+  private final Map<Long, Long> emissionNanosByKey = new HashMap<>();
 
   private long firstEntryNanos = Long.MAX_VALUE;
 
@@ -124,7 +128,8 @@ final class KeptWindowCheck {
    * the live junction can have emitted those windows after it, and the replay would not correct
    * them. {@link #alignStart} checks the first change of the range.
    */
-  void checkWarmUpEmission(FlowNode window) {
+  void checkWarmUpEmission(FlowNode window, long nowNanos) {
+    emissionNanosByKey.put(window.nodeKey(), nowNanos);
     if (!isWaiting(window) || !checkedEmissions.add(List.of(window.nodeKey(), limitedRevision))) {
       return;
     }
@@ -155,6 +160,14 @@ final class KeptWindowCheck {
       idleRows.emitCertainRows(holder, boundary.timeNanos());
       return !idleRows.emitUncertainRows(holder, boundary.timeNanos())
           && (own == null || !(isWaiting(holder) || holder.logCount() > 1));
+    }
+    // The replay holds every window that the live junction can hold, so equal numbers suffice too.
+    long sweptNanos = idleRows.findSweptNanos(holder, boundary.timeNanos());
+    if (emissionNanosByKey.getOrDefault(holder.nodeKey(), 0L) <= sweptNanos) {
+      scratch.emitIdleRows(holder, sweptNanos);
+      if (scratch.countHeldRows(holder) == liveCount.getAsLong()) {
+        return true;
+      }
     }
     var _ = idleRows.emitUncertainRows(holder, boundary.timeNanos());
     return scratch.countHeldRows(holder) == liveCount.getAsLong();

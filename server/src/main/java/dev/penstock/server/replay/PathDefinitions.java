@@ -2,6 +2,7 @@ package dev.penstock.server.replay;
 
 import com.google.common.hash.Hashing;
 import dev.penstock.graph.GraphNode;
+import dev.penstock.operator.expression.ExpressionVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -21,6 +22,9 @@ import tools.jackson.databind.JsonNode;
  * {@code inputs}, are full and current ones.
  */
 record PathDefinitions(Map<String, JsonNode> nodes) {
+  /** The property of a junction whose {@link ExpressionVersion} is not the current one. */
+  static final String EXPRESSION_VERSION = "expressionVersion";
+
   private static final Set<String> STATEFUL_TYPES =
       Set.of("state", "deduplicate", "resample", "window", "sort", "silence");
   private static final Set<String> HOLDING_TYPES = Set.of("window", "sort", "silence");
@@ -54,6 +58,10 @@ record PathDefinitions(Map<String, JsonNode> nodes) {
 
   static boolean isIngestor(JsonNode definition) {
     return definition.path("kind").asString("").equals("ingestor");
+  }
+
+  static boolean isJunction(JsonNode definition) {
+    return definition.path("kind").asString("").equals("junction");
   }
 
   /** Returns false for a node that does not exist. */
@@ -120,6 +128,9 @@ record PathDefinitions(Map<String, JsonNode> nodes) {
     String hash = inputHashes.size() == 1 ? inputHashes.getFirst() : extendHash("", inputHashes);
     if (definition.has("key")) {
       hash = extendHash(hash, definition.get("key"));
+    }
+    if (definition.has(EXPRESSION_VERSION) && (stepCount > 0 || listSteps(nodeId).isEmpty())) {
+      hash = extendHash(hash, definition.get(EXPRESSION_VERSION));
     }
     for (JsonNode step : listSteps(nodeId).subList(0, stepCount)) {
       hash = extendHash(hash, step);

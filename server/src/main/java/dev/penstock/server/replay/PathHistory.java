@@ -12,6 +12,7 @@ import dev.penstock.graph.GraphJson;
 import dev.penstock.graph.GraphNode;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.StreamChange;
+import dev.penstock.operator.expression.ExpressionVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,6 +92,7 @@ final class PathHistory {
   private final Set<String> targetIds = new HashSet<>();
   private final String emitterId;
   private final JsonNode sink;
+  private final ExpressionHistory expressions;
 
   /** The definitions of all nodes at the revision being read. */
   private final Map<String, String> definitions = new HashMap<>();
@@ -99,6 +102,11 @@ final class PathHistory {
 
   /** The deleted emitters that had the sink of the replay's emitter. */
   private final Set<String> formerEmitterIds = new HashSet<>();
+
+  /**
+   * By the id of a renamed or replaced ingestor in a path, the current one that has its records.
+   */
+  private final Map<String, String> successorIds = new HashMap<>();
 
   private final StateRenames stateRenames = new StateRenames();
   private final List<Period> periods = new ArrayList<>();
@@ -124,7 +132,8 @@ final class PathHistory {
                 () -> awaitResult(context.services.control().getGraph(context.request.revision())))
             .definitionJsonByNodeId());
     sink = parseDefinition(emitterId).path("sink");
-    PathDefinitions path = readPath();
+    expressions = new ExpressionHistory(context);
+    PathDefinitions path = readPath(revision);
     long laterNanos = Long.MAX_VALUE;
     for (ArrayDeque<ChangeView> page = new ArrayDeque<>(); revision > 0; revision--) {
       if (page.isEmpty()) {
@@ -154,8 +163,9 @@ final class PathHistory {
               .collect(Collectors.toSet());
       boolean isAffected = affectsPath(plan, path);
       undoChange(revision, plan);
+      expressions.addChange(change);
       if (isAffected || !path.nodes().containsKey(emitterId) || affectsPath(plan, path)) {
-        path = readPath();
+        path = readPath(revision - 1);
       }
       if (isAffected || !path.equals(laterPath)) {
         addPeriod(revision, laterNanos, ingestorIds, laterPath);
@@ -177,6 +187,40 @@ final class PathHistory {
         .filter(period -> period.revision <= revision)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the id in {@code period} of the ingestor whose records {@code ingestorId} has now. */
+  String findFormerIngestorId(Period period, String ingestorId) {
+    return period.path().listIngestorIds().stream()
+        .filter(formerId -> getSuccessorId(formerId).equals(ingestorId))
+        .findFirst()
+        .orElse(ingestorId);
+  }
+
+  private String getSuccessorId(String ingestorId) {
+    return successorIds.getOrDefault(ingestorId, ingestorId);
+  }
+
+  /** Returns whether the emitter's sink can have got outputs that were meant for a former one. */
+  boolean wasRedirected(long revision, long endRevision) {
+    return repairs.stream()
+        .filter(repair -> repair.nodeId.equals(emitterId))
+        .map(Repair::event)
+        .anyMatch(event ->
+            event.kind() == RepairEvent.Kind.OUTPUTS_REDIRECTED
+                && event.fromRevision() < endRevision
+                && revision < event.beforeRevision());
+  }
+
+  /** Returns whether an ingestor has had another schema, whose records may not fit the current. */
+  boolean hasFormerSchema() {
+    Map<String, JsonNode> current = periods.getLast().path.nodes();
+    return periods.stream()
+        .flatMap(period -> period.path.nodes().entrySet().stream())
+        .anyMatch(node ->
+            !node.getValue()
+                .path("schema")
+                .equals(current.getOrDefault(node.getKey(), node.getValue()).path("schema")));
   }
 
   /** Returns them newest first. */
@@ -215,7 +259,8 @@ final class PathHistory {
       if (event.kind() == RepairEvent.Kind.SPLIT) {
         continue;
       }
-      Set<String> upstreamIds = readUpstream(List.of(event.nodeId())).nodes().keySet();
+      Set<String> upstreamIds =
+          readUpstream(List.of(event.nodeId()), (_, _) -> {}).nodes().keySet();
       repairs.add(new Repair(change.revision(), getCurrentId(event.nodeId()), upstreamIds, event));
     }
   }
@@ -233,7 +278,15 @@ final class PathHistory {
   /** An ingestor has its records only under one name, and since it was last added or replaced. */
   private void undoChange(long revision, PlanSummary plan) {
     Map<String, String> formerIds = new HashMap<>();
+    Map<String, String> successorsByFormerId = new HashMap<>();
     for (PlanSummary.NodeDiff diff : plan.diff()) {
+      if (diff.afterJson() != null
+          && diff.action() != PlanSummary.Action.EDIT
+          && PathDefinitions.isIngestor(parseDefinition(diff.node()))) {
+        successorsByFormerId.put(
+            plan.renames().getOrDefault(diff.node(), diff.node()),
+            getSuccessorId(getCurrentId(diff.node())));
+      }
       if (diff.action() == PlanSummary.Action.REMOVE || diff.afterJson() == null) {
         if (GraphJson.MAPPER.readTree(diff.beforeJson()).path("sink").equals(sink)) {
           formerEmitterIds.add(diff.node());
@@ -251,17 +304,28 @@ final class PathHistory {
           }
         });
     currentIds.putAll(formerIds);
+    successorsByFormerId.forEach(
+        (nodeId, successorId) -> successorIds.put(getCurrentId(nodeId), successorId));
     var _ = stateRenames.undoChange(revision, plan);
     plan.diff().forEach(diff -> definitions.compute(diff.node(), (_, _) -> diff.beforeJson()));
   }
 
-  private PathDefinitions readPath() {
+  private PathDefinitions readPath(long revision) {
     List<String> rootIds = new ArrayList<>(listFormerIds(Set.of(emitterId)));
     if (rootIds.isEmpty()) {
       rootIds.addAll(formerEmitterIds);
     }
     rootIds.addAll(listFormerIds(targetIds));
-    return readUpstream(rootIds);
+    return readUpstream(
+        rootIds,
+        (nodeId, definition) -> {
+          if (PathDefinitions.isJunction(definition)) {
+            int version = expressions.findVersion(nodeId, revision);
+            if (version != ExpressionVersion.CURRENT) {
+              definition.put(PathDefinitions.EXPRESSION_VERSION, version);
+            }
+          }
+        });
   }
 
   /** Returns the ids that those of {@code nodeIds} which exist have at the revision being read. */
@@ -271,7 +335,9 @@ final class PathHistory {
         .toList();
   }
 
-  private PathDefinitions readUpstream(Collection<String> rootIds) {
+  /** {@code editor} gets each definition, with the id that its node has at the revision. */
+  private PathDefinitions readUpstream(
+      Collection<String> rootIds, BiConsumer<String, ObjectNode> editor) {
     Map<String, JsonNode> nodes = new TreeMap<>();
     for (ArrayDeque<String> pendingIds = new ArrayDeque<>(rootIds); !pendingIds.isEmpty(); ) {
       String nodeId = pendingIds.remove();
@@ -279,6 +345,7 @@ final class PathHistory {
         continue;
       }
       ObjectNode definition = FormerGraphs.retainLogic(parseDefinition(nodeId));
+      editor.accept(nodeId, definition);
       List<GraphNode.Edge> inputs = PathDefinitions.listInputs(nodeId, definition);
       if (!inputs.isEmpty()) {
         ArrayNode references = definition.putArray("inputs");

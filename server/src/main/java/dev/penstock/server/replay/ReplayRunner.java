@@ -169,7 +169,8 @@ final class ReplayRunner {
         }
         if (context.emitsIntervals()
             || new DuplicateOrderCheck(context).hasComparisons()
-            || context.listNodes().stream().anyMatch(FlowNode::holdsRows)) {
+            || context.listNodes().stream().anyMatch(FlowNode::holdsRows)
+            || new StateHistory(context).getPathHistory().hasFormerSchema()) {
           runSilentPass(context, Pass.VERIFY);
         }
       } catch (HttpProblem problem) {

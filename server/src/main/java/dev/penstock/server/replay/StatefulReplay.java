@@ -471,7 +471,7 @@ final class StatefulReplay implements AutoCloseable {
 
   private void addIntervals(FlowNode node, long splitRevision, Intervals intervals) {
     if (!hasReachedRange && intervals.isWindow() && intervals.records().getRowCount() > 0) {
-      keptWindows.checkWarmUpEmission(node);
+      keptWindows.checkWarmUpEmission(node, latestNanos);
     }
     if (correctionIds != null) {
       correctionIds.addCorrected(node, splitRevision, intervals);
@@ -606,10 +606,11 @@ final class StatefulReplay implements AutoCloseable {
               ingestor,
               records,
               error -> {
-                if (!isRequested) {
-                  context.reportGap(
-                      "The warm-up lacks records of " + ingestor.nodeId() + ". " + error);
-                } else if (stepCount > skippedStepCount) {
+                context.reportGap(
+                    "The %s lacks records of %s. %s"
+                        .formatted(
+                            isRequested ? "rebuilt state" : "warm-up", ingestor.nodeId(), error));
+                if (isRequested && stepCount > skippedStepCount) {
                   redelivery.addFailures(
                       ingestor.nodeId(), records.getId(0), error, records.getRowCount());
                 }

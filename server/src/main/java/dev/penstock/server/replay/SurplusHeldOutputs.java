@@ -4,8 +4,8 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.penstock.control.api.ReplayJob;
-import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Records;
+import dev.penstock.core.data.Schema;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Intervals;
@@ -13,7 +13,6 @@ import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +32,8 @@ final class SurplusHeldOutputs implements AutoCloseable {
 
   private final ReplayContext context;
   private final DeliveredIntervals delivered;
-  private final List<String> keyNames;
+  private final SinkKey sinkKey;
+  private final List<String> tagNames;
 
   /** How much ingest time can lie between the two emissions of one output. */
   private final long horizonNanos;
@@ -49,6 +49,7 @@ final class SurplusHeldOutputs implements AutoCloseable {
   /** With {@link RaisedVersions}, the intervals of the current entry, by their ids. */
   private final Map<String, byte[]> intervalsById = new HashMap<>();
 
+  private final Map<Schema, int[]> keyIndexesBySchema = new HashMap<>();
   private long nowNanos;
 
   private SurplusHeldOutputs(
@@ -58,7 +59,8 @@ final class SurplusHeldOutputs implements AutoCloseable {
       List<ReplayCursor.Range> ranges,
       ReplayJob replay) {
     this.context = context;
-    keyNames = SurplusOutputs.listKeyNames(context);
+    sinkKey = new SinkKey(context);
+    tagNames = context.getEmitter().getLogic().tags();
     horizonNanos =
         WarmUpPlanner.computeHorizonNanos(
             context, context.listStatefulNodes(), Set.of("window", "sort", "resample")::contains);
@@ -165,23 +167,20 @@ final class SurplusHeldOutputs implements AutoCloseable {
   }
 
   private boolean hasUniqueIdentities() {
-    return keyNames.isEmpty() && !context.raisesVersions();
+    return sinkKey.isEmpty() && !context.raisesVersions();
   }
 
   /** Hashes the row's key at the sink, or else its id. A raised version replaces its interval. */
   private long hashIdentity(Records records, int row) {
     Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
-    Batch batch = records.batch();
-    if (!keyNames.isEmpty()
-        && keyNames.stream().allMatch(name -> batch.schema().indexOf(name) >= 0)) {
+    int[] keyIndexes =
+        keyIndexesBySchema.computeIfAbsent(
+            records.batch().schema(), schema -> sinkKey.findIndexes(schema, tagNames));
+    if (keyIndexes.length > 0) {
       hasher.putLong(IdleKeyCheck.hashKey(records, row));
-      for (String name : keyNames) {
-        Object value = batch.getValue(row, batch.schema().indexOf(name));
-        byte[] bytes =
-            value instanceof byte[] raw
-                ? raw
-                : String.valueOf(value).getBytes(StandardCharsets.UTF_8);
-        hasher.putInt(bytes.length).putBytes(bytes);
+      for (Object value : sinkKey.readValues(records.batch(), keyIndexes, row)) {
+        String text = value.toString();
+        hasher.putInt(text.length()).putUnencodedChars(text);
       }
       return hasher.hash().asLong();
     }

@@ -11,7 +11,6 @@ import dev.penstock.core.data.Records;
 import dev.penstock.engine.execution.StepFailedException;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Junction;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -39,7 +37,11 @@ final class SurplusOutputs implements AutoCloseable {
   private final long emitterKey;
   private final boolean hasState;
 
-  private final List<String> keyNames;
+  private final SinkKey sinkKey;
+  private final List<String> currentTagNames;
+
+  /** The emitter's {@code tags} at the revision of {@link #inputs}. */
+  private List<String> formerTagNames = List.of();
 
   private final Map<List<Object>, Optional<FlowGraph>> flowsByPeriodAndIngestor = new HashMap<>();
 
@@ -79,7 +81,8 @@ final class SurplusOutputs implements AutoCloseable {
     emitterKey = context.getEmitter().nodeKey();
     hasState = !context.listStatefulNodes().isEmpty();
     backlogRepairs = listBacklogRepairs(context, history);
-    keyNames = listKeyNames(context);
+    sinkKey = new SinkKey(context);
+    currentTagNames = context.getEmitter().getLogic().tags();
     planner = new FormerFlowPlanner(context).includeEmitter();
     former =
         new ScratchJunctions(
@@ -130,14 +133,6 @@ final class SurplusOutputs implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the fields by which the sink identifies a row, instead of its id. */
-  static List<String> listKeyNames(ReplayContext context) {
-    int timeIndex = LaterCorrections.findTimeField(context);
-    return timeIndex < 0
-        ? UpsertTable.listKeyFields(context)
-        : List.of(context.getEmitter().outputSchema().getField(timeIndex).name());
-  }
-
   /** Makes the replay inexact, without refusing its corrections. */
   static void reportUncounted(ReplayContext context, String cause) {
     context.gaps.add(
@@ -167,8 +162,9 @@ final class SurplusOutputs implements AutoCloseable {
     if (isDiscarded && !hasState) {
       return;
     }
+    long logicRevision = repair == null || isDiscarded ? revision : repair.revision();
     FlowGraph version =
-        findVersion(flow, repair == null || isDiscarded ? revision : repair.revision());
+        findVersion(flow, FlowNode.getNodeKey(records.origin().partitionId()), logicRevision);
     if (version != null && version.nodes().isEmpty()) {
       return;
     }
@@ -178,6 +174,7 @@ final class SurplusOutputs implements AutoCloseable {
       return;
     }
     comparesSuffixes = isFormer;
+    formerTagNames = isFormer ? listTagNames(logicRevision) : currentTagNames;
     inputs = records;
     balances = new int[records.getRowCount()];
     try {
@@ -227,6 +224,16 @@ final class SurplusOutputs implements AutoCloseable {
     former.close();
   }
 
+  /** Call it only for a revision that has a former version. */
+  private List<String> listTagNames(long revision) {
+    PathDefinitions path = Objects.requireNonNull(history.findPeriod(revision)).path();
+    return Objects.requireNonNull(path.nodes().get(context.request.nodeId()))
+        .path("tags")
+        .valueStream()
+        .map(JsonNode::asString)
+        .toList();
+  }
+
   private void countOutputs(Map<Long, Junction.Output> outputs, int sign) {
     Junction.Output output = outputs.get(emitterKey);
     if (inputs == null || output == null) {
@@ -234,26 +241,23 @@ final class SurplusOutputs implements AutoCloseable {
     }
     long firstNumber = inputs.getRecordNumber(0);
     Batch batch = output.records().batch();
-    int[] keyIndexes = keyNames.stream().mapToInt(batch.schema()::indexOf).toArray();
-    boolean hasKey =
-        keyIndexes.length > 0 && IntStream.of(keyIndexes).allMatch(index -> index >= 0);
+    int[] keyIndexes =
+        sinkKey.findIndexes(batch.schema(), sign > 0 ? formerTagNames : currentTagNames);
+    boolean hasKey = keyIndexes.length > 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       int inputRow = (int) (output.records().getRecordNumber(row) - firstNumber);
       balances[inputRow] += sign;
       if (sign > 0) {
         formerRows.set(inputRow);
       }
-      if (!hasKey && !(comparesSuffixes && keyNames.isEmpty())) {
+      if (!hasKey && !(comparesSuffixes && sinkKey.isEmpty())) {
         continue;
       }
       List<@Nullable Object> key = new ArrayList<>(List.of(inputRow));
-      if (keyNames.isEmpty()) {
+      if (sinkKey.isEmpty()) {
         key.add(output.records().getSuffix(row));
       }
-      for (int index : keyIndexes) {
-        Object value = batch.getValue(row, index);
-        key.add(value instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : value);
-      }
+      key.addAll(sinkKey.readValues(batch, keyIndexes, row));
       if (sign > 0) {
         unmatchedKeys.add(key);
       } else if (!unmatchedKeys.remove(key)
@@ -266,15 +270,15 @@ final class SurplusOutputs implements AutoCloseable {
   }
 
   /** Returns null for the current steps, and for those that are unknown or had another sink. */
-  private @Nullable FlowGraph findVersion(FlowGraph flow, long revision) {
+  private @Nullable FlowGraph findVersion(FlowGraph flow, long ingestorKey, long revision) {
     PathHistory.Period period = history.findPeriod(revision);
     String ingestorId = flow.getIngestor().nodeId();
     return period == null
         ? null
         : flowsByPeriodAndIngestor
             .computeIfAbsent(
-                List.of(period.revision(), ingestorId),
-                _ -> Optional.ofNullable(planVersion(period, ingestorId)))
+                List.of(period.revision(), ingestorKey),
+                _ -> Optional.ofNullable(planVersion(period, ingestorId, ingestorKey)))
             .orElse(null);
   }
 
@@ -292,17 +296,19 @@ final class SurplusOutputs implements AutoCloseable {
             .anyMatch(period -> period.path().hasStep(node.nodeId(), "state"));
   }
 
-  private @Nullable FlowGraph planVersion(PathHistory.Period period, String ingestorId) {
+  private @Nullable FlowGraph planVersion(
+      PathHistory.Period period, String ingestorId, long ingestorKey) {
     PathDefinitions path = period.path();
     PathDefinitions currentPath = history.getPeriods().getLast().path();
     JsonNode emitter = path.nodes().get(context.request.nodeId());
     boolean hasSameSink =
         emitter != null
-            && Objects.equals(context.findDestination(emitter), context.getEmitter().destination());
+            && (Objects.equals(context.findDestination(emitter), context.getEmitter().destination())
+                || history.wasRedirected(period.revision(), period.endRevision()));
     if (!hasSameSink || path.equals(currentPath)) {
       return null;
     }
-    FlowGraph planned = planner.planFlow(path, ingestorId);
+    FlowGraph planned = planner.planFlow(path, history.findFormerIngestorId(period, ingestorId));
     if (planned == null || planned.nodes().stream().anyMatch(this::lacksEarlierState)) {
       reportUncounted(
           context,
@@ -317,9 +323,7 @@ final class SurplusOutputs implements AutoCloseable {
     return new FlowGraph(
         context
             .readIds(planned)
-            .findSuffixes(
-                planned.getIngestor().nodeKey(),
-                Math.max(period.revision(), context.request.fromRevision())),
+            .findSuffixes(ingestorKey, Math.max(period.revision(), context.request.fromRevision())),
         List.of());
   }
 }

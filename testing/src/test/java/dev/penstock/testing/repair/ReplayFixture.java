@@ -1,8 +1,10 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
+import dev.penstock.graph.GraphJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -40,6 +42,26 @@ abstract class ReplayFixture extends RepairFixture {
         .allSatisfy(replay -> {
           assertThat(replay.path("refused").asBoolean()).isTrue();
           assertThat(replay.path("outputs").asLong()).isZero();
+        });
+  }
+
+  /** Expects a replay that ends as exact and satisfies {@code rowCheck}, but is refused today. */
+  static void expectExactReplay(
+      String bugId,
+      Pipeline pipeline,
+      String name,
+      String revision,
+      Runnable rowCheck,
+      String... options) {
+    Pipeline.Result result =
+        pipeline.runCommand(
+            createCommand(name, revision, ObjectArrays.concat(options, "--output=json")));
+    expectFailure(
+        bugId,
+        () -> {
+          assertThat(result.exitCode()).as(result.err()).isZero();
+          assertThat(GraphJson.MAPPER.readTree(result.out()).path("exact").asBoolean()).isTrue();
+          rowCheck.run();
         });
   }
 

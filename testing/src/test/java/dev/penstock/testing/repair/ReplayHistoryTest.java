@@ -58,6 +58,7 @@ class ReplayHistoryTest extends ReplayFixture {
     String steps;
     String furtherNodes = "";
     String key = "k";
+    String sourceName = "source";
     String sourceProperties = "";
 
     Graph(String name, String steps) {
@@ -72,7 +73,7 @@ class ReplayHistoryTest extends ReplayFixture {
           pipelines:
             %s:
               nodes:
-                source: {%skind: ingestor, key: key, schema: {key: string, value: int}}
+                %s: {%skind: ingestor, key: key, schema: {key: string, value: int}}
                 other: {kind: ingestor, key: key, schema: {key: string, value: int}}
                 clean: {kind: junction, inputs: [%s], steps: [%s]}
                 %s: {%skind: junction, inputs: [%s], steps: [%s]}
@@ -81,6 +82,7 @@ class ReplayHistoryTest extends ReplayFixture {
           """
               .formatted(
                   name,
+                  sourceName,
                   sourceProperties,
                   cleanInputs,
                   cleanSteps,
@@ -129,6 +131,29 @@ class ReplayHistoryTest extends ReplayFixture {
       Map<String, JsonNode> rows = getLatestById(name);
       assertRefused(pipeline, name, revision, cause, options);
       assertThat(getLatestById(name)).isEqualTo(rows);
+    }
+
+    /** The expected failure {@code bugId}: a replay after which the totals have the {@code sum}. */
+    void expectSum(String bugId, String revision, long sum, String... options) {
+      expectExactReplay(
+          bugId, pipeline, name, revision, () -> assertThat(sumTotals()).isEqualTo(sum), options);
+    }
+
+    /** The expected failure {@code bugId}: a replay that changes none of the sink's rows. */
+    void expectSameRows(String bugId, String revision) {
+      Map<String, JsonNode> rows = getLatestById(name);
+      expectExactReplay(
+          bugId,
+          pipeline,
+          name,
+          revision,
+          () -> assertThat(getLatestById(name)).containsAllEntriesOf(rows));
+    }
+
+    long sumTotals() {
+      return getLatestById(name).values().stream()
+          .mapToLong(row -> row.path("total").asLong())
+          .sum();
     }
   }
 
@@ -534,6 +559,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.waitForFirstTotal();
 
     assertRefused(graph.pipeline, graph.name, badRevision, "without a barrier in unreported.other");
+    graph.expectSum("repair-19", badRevision, 43);
   }
 
   /** The tolerance of two heartbeat intervals includes every distance of up to 3 s. */
@@ -582,14 +608,10 @@ class ReplayHistoryTest extends ReplayFixture {
     Thread.sleep(3100);
     graph.sendValues("source", 1);
     graph.pipeline.runJson("resume", "lagging.middle", "--yes");
-    waitUntil(() ->
-        assertThat(
-                getLatestById(graph.name).values().stream()
-                    .mapToLong(row -> row.path("total").asLong())
-                    .sum())
-            .isEqualTo(11));
+    waitUntil(() -> assertThat(graph.sumTotals()).isEqualTo(11));
 
     graph.assertUntouched(revision, "idleTimeout divides a window of lagging.step");
+    graph.expectSameRows("replay7-7", revision);
   }
 
   /** The live sort accepts the record 5, because its release of 10 waits for the paused input. */
@@ -606,6 +628,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.waitForFirstTotal();
 
     assertRefused(graph.pipeline, graph.name, revision, "too old for the sort of laggingSort.step");
+    graph.expectSameRows("ops9-5", revision);
   }
 
   @Test
@@ -666,6 +689,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.waitForFirstTotal();
 
     graph.assertUntouched(revision, "released by time");
+    graph.expectSameRows("ops9-6", revision);
   }
 
   /** The record 2 is late in ingest order, but its live window still waits for the paused input. */
@@ -705,7 +729,7 @@ class ReplayHistoryTest extends ReplayFixture {
     Graph graph = new Graph("pausedShared", TOTAL);
     graph.cleanInputs = "source, other";
 
-    assertRightOrUntouched(graph, repricePausedWindow(graph, "4s", "other"));
+    assertFirstTotalIsKept(graph, repricePausedWindow(graph, "4s", "other"));
   }
 
   /** The window becomes idle within two heartbeat intervals of its partition's last entry. */
@@ -714,7 +738,7 @@ class ReplayHistoryTest extends ReplayFixture {
     Graph graph = new Graph("pausedLate", TOTAL);
     graph.cleanInputs = "source, other";
 
-    assertRightOrUntouched(graph, repricePausedWindow(graph, "1s", "other"));
+    assertFirstTotalIsKept(graph, repricePausedWindow(graph, "1s", "other"));
   }
 
   /** The paused input usually delays the first window until after the edit of its price. */
@@ -767,28 +791,16 @@ class ReplayHistoryTest extends ReplayFixture {
   void keepsThePriceOfAPausedWindowWithSeveralInstances() throws Exception {
     Graph graph = new Graph("pausedInstances", TOTAL);
     graph.sourceProperties = "partitions: 4, ";
-    assertRightOrUntouched(graph, repricePausedWindow(graph, "1s", "source"));
+    assertFirstTotalIsKept(graph, repricePausedWindow(graph, "1s", "source"));
   }
 
-  /** Timing decides whether the junction has reported the time that its window awaited. */
-  private static void assertRightOrUntouched(Graph graph, String badRevision) {
+  /** Timing decides under which price the live junction has emitted the first window. */
+  private static void assertFirstTotalIsKept(Graph graph, String badRevision) {
     long firstTotal = graph.waitForFirstTotal();
 
-    Pipeline.Result result =
-        graph.pipeline.runCommand(
-            "replay",
-            graph.name + ".out",
-            "--from-revision",
-            badRevision,
-            "--rebuild-state",
-            "--yes");
+    graph.replayExactly(badRevision);
 
-    if (result.exitCode() == 0) {
-      graph.assertTotals(firstTotal, firstTotal + 2000);
-    } else {
-      assertThat(result.err()).contains("became idle", "Nothing was delivered");
-      graph.assertTotals(firstTotal);
-    }
+    graph.assertTotals(firstTotal, firstTotal + 2000);
   }
 
   /**
@@ -1009,6 +1021,7 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.applySteps(PASS);
 
     graph.assertUntouched(badRevision, "was discarded", "--install-state");
+    graph.expectSum("repair-7", badRevision, 10 + 11, "--install-state");
   }
 
   @Test
@@ -1195,6 +1208,65 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.assertTotals(10L, 50L);
   }
 
+  /** The second emitter observes the order of the sort, so no change drains it. */
+  @Test
+  void correctsAWindowBehindAnObservedSort() throws IOException {
+    Graph graph = new Graph("observedSort", WINDOW.replace(TIME, ""));
+    graph.stepInputs = "middle";
+    graph.furtherNodes =
+        "middle: {kind: junction, inputs: [clean], steps: [%s]}\n      sorted: {kind: emitter, inputs: [middle], sink: {type: http, url: \"%s\"}}"
+            .formatted(SORT, sink.getUrl("observedSortRows"));
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps("{filter: value != 20}");
+    graph.sendValues("source", 10, 20);
+    graph.applySteps(PASS);
+    graph.sendValues("source", 200, 400);
+    waitUntil(() -> assertThat(graph.sumTotals()).isGreaterThanOrEqualTo(10));
+
+    assertRefused(graph.pipeline, graph.name, badRevision, "without draining");
+    graph.expectSum("sorts7-7", badRevision, 30);
+  }
+
+  @Test
+  void warmsUpWithTheRecordsOfARenamedIngestor() throws IOException {
+    Graph graph = new Graph("renamedSource", TOTAL);
+    graph.applySteps(PASS);
+    graph.sendValues("source", 10);
+    graph.sourceName = "renamed";
+    graph.cleanInputs = "renamed";
+    graph.sourceProperties = "renamedFrom: source, ";
+    graph.applySteps(PASS);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("renamed", 1);
+    graph.applySteps(PASS);
+    graph.waitForTotals(10L);
+
+    graph.assertUntouched(badRevision, "renamed", "--install-state");
+    graph.expectSum("replay5-9", badRevision, 10 + 11, "--install-state");
+  }
+
+  /** The layout with the first record is deleted once its retention has passed. */
+  @Test
+  void correctsAResampleWhoseFirstRecordsHaveLeftTheRetention() throws Exception {
+    Graph graph =
+        new Graph(
+            "unboundedResample",
+            TIME
+                + "{resample: {time: time, every: 1s, counter: value, as: total, correctFor: 1h}}");
+    graph.sourceProperties = "retention: 1s, partitions: 1, ";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    graph.sourceProperties = "retention: 1s, partitions: 2, ";
+    graph.applySteps(PASS);
+    Thread.sleep(8000);
+    graph.sourceProperties = "retention: 1h, partitions: 2, ";
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 4);
+    graph.applySteps(PASS);
+
+    graph.expectSum("J12", badRevision, 3, "--install-state");
+  }
+
   /** Returns an applied graph in which a junction with {@code step} precedes a window. */
   private Graph createChain(String name, String step) throws IOException {
     Graph graph = new Graph(name, WINDOW.replace(TIME, ""));
@@ -1277,6 +1349,7 @@ class ReplayHistoryTest extends ReplayFixture {
     totals.applySteps(PASS);
     totals.waitForTotals(1000L);
     totals.assertUntouched(badRevision, "history no longer holds", "--install-state");
+    String refusedRevision = badRevision;
 
     String windowRevision = windows.applySteps(DROP);
     windows.sendValues("source", 1001);
@@ -1292,5 +1365,6 @@ class ReplayHistoryTest extends ReplayFixture {
     reset.replayExactly(badRevision, "--install-state");
     reset.sendValues("source", 1);
     reset.waitForTotals(1000L, 10L, 11L, 12L);
+    totals.expectSum("repair-8", refusedRevision, 1000 + 1001, "--install-state");
   }
 }

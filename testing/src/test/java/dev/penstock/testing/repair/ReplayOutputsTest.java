@@ -1,8 +1,11 @@
 package dev.penstock.testing.repair;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -19,8 +22,6 @@ class ReplayOutputsTest extends ReplayFixture {
       "{set: {time: timestamp(value)}}, {window: {time: time, size: 100s, idleTimeout: 1h, aggregates: {value: {sum: value}}}}";
   private static final String SORT =
       "{set: {time: timestamp(value)}}, {sort: {time: time, lateness: 50s, idleTimeout: 1h}}";
-  private static final String RESAMPLE =
-      "{set: {time: timestamp(value)}}, {resample: {time: time, counter: value, every: 50s, as: usage%s}}";
   private static final String PASS = "{filter: value >= 0}";
   private static final String BELOW_THREE = "{filter: value < 3}";
 
@@ -249,6 +250,103 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(getLatestById(name)).hasSize(2 + surplusCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"renamedSource, value > 1, 1", "renamedSourceExact, value > 1 && value < 3, 0"})
+  void countsTheSurplusOfARenamedIngestor(String name, String condition, int surplusCount)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph = formatGraph(name, "step", formatJunction("step", "source", BELOW_THREE));
+    String badRevision = pipeline.applyText(graph.replace("value < 3", condition));
+    pipeline.sendValues(1, 3);
+    pipeline.applyText(graph);
+    pipeline.applyText(
+        graph
+            .replace("source: {", "renamed: {renamedFrom: source, ")
+            .replace("[source]", "[renamed]"));
+
+    assertSurplus(replayFrom(pipeline, name, badRevision), surplusCount);
+  }
+
+  /** The sink {@code dead} accepts nothing, so the new one gets only what is redirected. */
+  @ParameterizedTest
+  @CsvSource({
+    "redirected, '', true",
+    "redirectedSort, '" + SORT + ", ', true",
+    "unredirected, '', false"
+  })
+  void countsTheSurplusOfARedirectedBacklog(String name, String steps, boolean isRedirected)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String formerPath = isRedirected ? "dead" : name + "Former";
+    String badRevision = pipeline.applyGraph(steps + "{filter: value > 1}", formerPath);
+    pipeline.sendValues(1, 3);
+    pipeline.applyGraph(steps + BELOW_THREE, formerPath);
+    pipeline.applyGraph(steps + BELOW_THREE, name);
+    if (isRedirected) {
+      pipeline.runJson(
+          "backlog", "redirect", name + ".out", "--id-suffix=", "--allow-reorder", "--yes");
+    }
+
+    assertSurplus(replayFrom(pipeline, name, badRevision, "--id-suffix="), isRedirected ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"otherTag, harbor, 1", "sameTag, mill, 0"})
+  void countsAnInfluxPointWithAnotherTag(String name, String badFeeder, int surplusCount)
+      throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph = formatInfluxGraph(name, "{set: {feeder: \"'FEEDER'\"}}, ");
+    String badRevision = pipeline.applyText(graph.replace("FEEDER", badFeeder).formatted(0));
+    pipeline.sendValues(1, 1);
+    pipeline.applyText(graph.replace("FEEDER", "mill").formatted(10));
+
+    assertSurplus(replayFrom(pipeline, name, badRevision), surplusCount);
+  }
+
+  /** Both replays deliver the same records, and only the first had the slow filter. */
+  @Test
+  void isFasterThanASlowBadChange() throws IOException {
+    Pipeline pipeline = createPipeline("slow");
+    String list = "[" + "1, ".repeat(39) + "1]";
+    String badRevision =
+        pipeline.applyGraph(
+            "{filter: '%s.all(a, %s.all(b, %s.all(c, a + b + c + value > 0)))'}"
+                .formatted(list, list, "[1, 1, 1, 1]"),
+            "slow");
+    pipeline.sendValues(1, 1000);
+    String revertRevision = pipeline.applyGraph(PASS, "slow");
+    pipeline.sendValues(1001, 2000);
+    waitUntil(() -> assertThat(getLatestById("slow")).hasSize(2000));
+
+    Duration slowDuration =
+        measureDuration(
+            replayFrom(pipeline, "slow", badRevision, "--before-revision", revertRevision));
+    Duration usualDuration = measureDuration(replayFrom(pipeline, "slow", revertRevision));
+
+    expectFailure(
+        "replay10-9", () -> assertThat(slowDuration).isLessThan(usualDuration.multipliedBy(3)));
+  }
+
+  private static Duration measureDuration(JsonNode replay) {
+    return Duration.between(
+        Instant.parse(replay.path("startedAt").asString()),
+        Instant.parse(replay.path("finishedAt").asString()));
+  }
+
+  /** The revert also makes {@code value} a double, which the records of the range do not fit. */
+  @ParameterizedTest
+  @CsvSource({"retyped, --rate=1000", "retypedInstallation, --install-state"})
+  void refusesAStateWithoutTheRecordsOfAFormerType(String name, String option) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String graph =
+        formatGraph(name, "step", formatJunction("step", "source", COUNT + "{filter: 'true'}"));
+    String badRevision = pipeline.applyText(graph.replace("'true'", "'false'"));
+    pipeline.sendValues(1, 3);
+    pipeline.applyText(graph.replace("value: int", "value: double"));
+
+    assertRefused(pipeline, name, badRevision, "The rebuilt state lacks records", option);
+  }
+
   @Test
   void isInexactIfOnlyTheBadChangeHadAWindow() throws IOException {
     Pipeline pipeline = createPipeline("formerWindow");
@@ -309,7 +407,9 @@ class ReplayOutputsTest extends ReplayFixture {
   void countsTheSurplusOfAFilterBehindAResample(
       String name, String properties, String condition, int surplusCount) throws IOException {
     Pipeline pipeline = createPipeline(name);
-    String steps = RESAMPLE.formatted(properties) + ", {filter: '%s'}";
+    String steps =
+        "{set: {time: timestamp(value)}}, {resample: {time: time, counter: value, every: 50s, as: usage%s}}, {filter: '%%s'}"
+            .formatted(properties);
     String badRevision = pipeline.applyGraph(steps.formatted(condition), name);
     sendValues(name, 1, 2, 3, 101, 102, 103, 201, 202, 203);
     pipeline.applyGraph(steps.formatted("key != \"k3\""), name);

@@ -1,6 +1,7 @@
 package dev.penstock.testing.simulator;
 
 import static dev.penstock.server.response.Futures.awaitResult;
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import dev.penstock.graph.Operation;
 import dev.penstock.server.replay.ReplayContext;
 import dev.penstock.server.replay.ReplayPlanner;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +98,25 @@ final class ReplayLeaseTest {
     assertThat(getLatestValues().values()).containsExactlyInAnyOrder(1L, 2L, 3L);
   }
 
+  /** The layout with the first records is deleted while the failed installation waits. */
+  @Test
+  void finishesACancelledInstallationAfterTheRetentionOfItsRecords() {
+    createCounter();
+    cluster.applyChange(
+        List.of(createNode("p.in", "data-1", "'retention': '1m', 'partitions': 2, " + INGESTOR)));
+    failInstallation(installState(true));
+
+    cancelInstallation("cancel");
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+    cluster.submitToKeyPartition(
+        cluster.getNode("p.in"), ScriptedCluster.createBatch(List.of("k")));
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+
+    Collection<Object> counts = getLatestValues().values();
+    assertThat(counts).as("no count of an incomplete state").doesNotHaveDuplicates();
+    expectFailure("J37", () -> assertThat(counts).containsExactlyInAnyOrder(1L, 2L, 3L));
+  }
+
   @Test
   void finishesAReplayThatWasStoredWithoutAVerification() {
     createCounter();
@@ -136,9 +157,14 @@ final class ReplayLeaseTest {
     cluster.simulation.runFor(Duration.ofSeconds(2));
   }
 
-  /** Returns the servers with the junction's state, except that of the ingestor. */
   private List<String> startInstallation(boolean awaitsReset) {
     createCounter();
+    return installState(awaitsReset);
+  }
+
+  /** Returns the servers with the junction's state, except that of the ingestor. */
+  private List<String> installState(boolean awaitsReset) {
+    long revision = getRevision();
     List<String> stateServers =
         cluster.getNode("p.step").instances().getFirst().replicas().stream()
             .filter(name -> !name.equals("data-1"))
@@ -147,7 +173,7 @@ final class ReplayLeaseTest {
     for (int count = 0; !getReplay("install").isInstalling(); count++) {
       assertThat(count).isLessThan(10_000);
     }
-    for (int count = 0; awaitsReset && getRevision() == 1; count++) {
+    for (int count = 0; awaitsReset && getRevision() == revision; count++) {
       assertThat(count).isLessThan(10_000);
     }
     return stateServers;

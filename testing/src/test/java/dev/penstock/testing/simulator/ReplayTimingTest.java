@@ -9,6 +9,8 @@ import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
 import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.graph.Operation;
+import dev.penstock.operator.expression.ExpressionVersion;
+import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.slice.Report;
 import java.time.Duration;
 import java.util.Collection;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Replays through a window whose live outputs depended on timing. */
+/** Replays whose live outputs depended on timing, or on the release. */
 final class ReplayTimingTest {
   private static final String WINDOW =
       "{'window': {'time': 'time', 'size': '100s', 'idleTimeout': '1h'}}";
@@ -84,13 +86,39 @@ final class ReplayTimingTest {
   @ValueSource(booleans = {false, true})
   void keepsTheWindowBehindASplitPartWhoseTimeDecidesADuplicate(boolean isInWindowJunction) {
     String deduplicate = "{'deduplicate': {'fields': ['key'], 'within': '40s'}}";
+    splitLongAfterARecord(
+        isInWindowJunction ? WINDOW + ", " + deduplicate : WINDOW,
+        isInWindowJunction ? PASS : deduplicate);
+    assertThat(cluster.getOutputs()).hasSize(2);
+
+    ReplayJob replay = runReplay(2);
+
+    assertRefused(replay, "the key's within had passed");
+    expectFailure("replay10-5", () -> assertExact(replay));
+  }
+
+  /** The time of the split part decides whether the count has expired at the next window. */
+  @Test
+  void keepsTheCountBehindASplitPartWhoseTimeDecidesAnExpiry() {
+    splitLongAfterARecord(
+        WINDOW,
+        "{'state': {'n': {'initial': 0, 'update': 'state.n + 1', 'expireAfter': '40s'}}}, {'set': {'n': 'state.n'}}");
+    assertThat(getLatestValues("n")).containsExactly(1L, 1L);
+
+    ReplayJob replay = runReplay(2);
+
+    assertRefused(replay, "the key's expireAfter had passed");
+    expectFailure("ops9-1", () -> assertExact(replay));
+  }
+
+  /** The second window leaves over 40 s after the first record, and less after the split. */
+  private void splitLongAfterARecord(String windowSteps, String laterSteps) {
     cluster.applyChange(
         List.of(
             createIngestor("p.in"),
             createJunction("p.clean", "'in'", PASS),
-            createJunction(
-                "p.window", "'clean'", isInWindowJunction ? WINDOW + ", " + deduplicate : WINDOW),
-            createJunction("p.step", "'window'", isInWindowJunction ? PASS : deduplicate),
+            createJunction("p.window", "'clean'", windowSteps),
+            createJunction("p.step", "'window'", laterSteps),
             createEmitter()));
     cluster.appendTimes("p.in", 1);
     cluster.simulation.runFor(Duration.ofSeconds(4));
@@ -98,12 +126,28 @@ final class ReplayTimingTest {
     cluster.simulation.runFor(Duration.ofSeconds(37));
     cluster.appendTimes("p.in", 110, 300);
     cluster.simulation.runFor(Duration.ofSeconds(5));
-    assertThat(cluster.getOutputs()).hasSize(2);
+  }
 
-    ReplayJob replay = runReplay(2);
+  /** The idle timeout divides the live window, and the records that it lacked join the parts. */
+  @Test
+  void replacesBothPartsOfAWindowThatOnlyTheBadChangeDivided() {
+    String window = WINDOW.replace("1h", "10s");
+    cluster.applyChange(
+        List.of(
+            createIngestor("p.in"),
+            createJunction("p.step", "'in'", "{'filter': 'int(time) % 10 == 0'}, " + window),
+            createEmitter()));
+    for (long seconds = 0; seconds <= 10; seconds++) {
+      cluster.appendTimes("p.in", seconds);
+      cluster.simulation.runFor(Duration.ofSeconds(2));
+    }
+    cluster.applyChange(List.of(createJunction("p.step", "'in'", PASS + ", " + window)));
+    assertThat(getLatestValues("recordCount")).containsExactly(1L, 1L);
 
-    assertRefused(replay, "the key's within had passed");
-    expectFailure("replay10-5", () -> assertExact(replay));
+    ReplayJob replay = runReplay(1);
+
+    assertRefused(replay, "more parts than their corrections");
+    expectFailure("repair-13", () -> assertExact(replay));
   }
 
   @Test
@@ -121,6 +165,45 @@ final class ReplayTimingTest {
     cluster.applyChange(List.of(createJunction("p.clean", "'in'", OTHER_PASS)));
 
     assertRefused(runReplay(1), "released by time");
+  }
+
+  /** Only the junction from before the upgrade formats a null; a later one fails on it. */
+  @Test
+  void warmsUpWithTheFunctionsOfAnEarlierRelease() {
+    cluster.members.maxExpressionVersion = ExpressionVersion.NULL_AWARE;
+    restartServers();
+    cluster.applyChange(
+        List.of(
+            createIngestor("p.in"),
+            createJunction(
+                "p.labels",
+                "'in'",
+                "{'set': {'note': 'size(key) > 1 ? key : null'}}, {'set': {'label': '\\'%s\\'.format([note])'}}")));
+    cluster.members.maxExpressionVersion = Integer.MAX_VALUE;
+    restartServers();
+    cluster.applyChange(List.of(createCounter("true"), createEmitter()));
+    cluster.appendTimes("p.in", 1, 2);
+    cluster.applyChange(List.of(createCounter("false")));
+    cluster.appendTimes("p.in", 3);
+    cluster.applyChange(List.of(createCounter("size(key) > 0")));
+
+    assertExact(runReplay(3));
+
+    assertThat(getLatestValues("n")).containsExactly(1L, 2L, 3L);
+  }
+
+  private void restartServers() {
+    cluster.simulation.getServers().forEach(SimulatedServer::kill);
+    cluster.simulation.startAll();
+    cluster.simulation.runFor(Duration.ofSeconds(20));
+  }
+
+  private static Operation createCounter(String condition) {
+    return createJunction(
+        "p.step",
+        "'labels'",
+        "{'filter': '%s'}, {'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, {'set': {'n': 'state.n'}}"
+            .formatted(condition));
   }
 
   private ReplayJob runReplay(long fromRevision) {

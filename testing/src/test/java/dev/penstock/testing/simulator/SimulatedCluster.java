@@ -103,6 +103,9 @@ final class SimulatedCluster {
    */
   final int maxPaddingLength;
 
+  /** A control server reads it at its start, so a lower one stands for an earlier release. */
+  int maxExpressionVersion = Integer.MAX_VALUE;
+
   /** Selects the reports of the data plane that are lost, as in a failover. */
   Predicate<Report> losesReport = _ -> false;
 
@@ -471,7 +474,7 @@ final class SimulatedCluster {
     if (!hasDataRole) {
       agent[0].startController(
           probesCommands ? new CommandProbe(process.getConsensus()) : process.getConsensus(),
-          new Planner(COMPILER, sinks),
+          new Planner(COMPILER, sinks).withMaxExpressionVersion(maxExpressionVersion),
           Math.min(3, dataServers.size()));
     }
     agent[0].setTokenStore(
