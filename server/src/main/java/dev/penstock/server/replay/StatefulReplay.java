@@ -656,10 +656,7 @@ final class StatefulReplay implements AutoCloseable {
     Junction.Output emitted = outputs.get(emitter.nodeKey());
     // Only a held row can be in the warm-up here, and in the range in the live graph.
     if (heldSurplus != null && emitted != null && (hasReachedRange || !holders.isEmpty())) {
-      heldSurplus.addReplayed(
-          correctionIds == null
-              ? emitted.records()
-              : correctionIds.replaceIds(emitted.records(), new BitSet()));
+      heldSurplus.addReplayed(emitted.records(), correctionIds);
     }
     if (laterCorrections != null && hasReachedRange && emitted != null) {
       for (int row = 0; row < emitted.records().getRowCount(); row++) {

@@ -13,6 +13,7 @@ import dev.penstock.operator.state.ByteWriter;
 import dev.penstock.operator.state.PagedStateStore;
 import dev.penstock.operator.state.StateStore;
 import dev.penstock.operator.state.StateTable;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +47,13 @@ final class SurplusHeldOutputs implements AutoCloseable {
   /** By the hash of its identity, the id of a delivered output that the replay has not emitted. */
   private final Map<Long, String> unmatchedIdsByHash = new LinkedHashMap<>();
 
-  /** With {@link RaisedVersions}, the intervals of the current entry, by their ids. */
+  /**
+   * Whether outputs match by their intervals. A raised version has a new id, and only a later pass
+   * finds the {@link MovedParts}.
+   */
+  private final boolean matchesIntervals;
+
+  /** With {@link #matchesIntervals}, the intervals of the current entry, by their ids. */
   private final Map<String, byte[]> intervalsById = new HashMap<>();
 
   private final Map<Schema, int[]> keyIndexesBySchema = new HashMap<>();
@@ -61,6 +68,12 @@ final class SurplusHeldOutputs implements AutoCloseable {
     this.context = context;
     sinkKey = new SinkKey(context);
     tagNames = context.getEmitter().getLogic().tags();
+    matchesIntervals =
+        context.raisesVersions()
+            || (context.movesRowsBetweenWindows()
+                && context.listNodes().stream()
+                    .dropWhile(node -> !node.getLogic().hasWindow())
+                    .noneMatch(node -> node.getLogic().hasSort()));
     horizonNanos =
         WarmUpPlanner.computeHorizonNanos(
             context, context.listStatefulNodes(), Set.of("window", "sort", "resample")::contains);
@@ -105,15 +118,19 @@ final class SurplusHeldOutputs implements AutoCloseable {
 
   /** Call it for each interval of the replay, before the outputs that follow from it. */
   void addIntervals(FlowNode node, Intervals intervals) {
-    for (int row = 0; context.raisesVersions() && row < intervals.records().getRowCount(); row++) {
+    for (int row = 0; matchesIntervals && row < intervals.records().getRowCount(); row++) {
       intervalsById.put(
           intervals.records().getId(row),
           CorrectionIds.encodeInterval(node, 0, intervals.getStartNanos(row), intervals, row));
     }
   }
 
-  /** Registers outputs of the replay, with the ids that they get at the sink. */
-  void addReplayed(Records records) {
+  /** Registers {@code outputs} of the replay. {@code correctionIds} has their ids at the sink. */
+  void addReplayed(Records outputs, @Nullable CorrectionIds correctionIds) {
+    Records records =
+        correctionIds == null || matchesIntervals
+            ? outputs
+            : correctionIds.replaceIds(outputs, new BitSet());
     for (int row = 0; row < records.getRowCount(); row++) {
       long hash = hashIdentity(records, row);
       if (unmatchedIdsByHash.remove(hash) == null || !hasUniqueIdentities()) {
@@ -167,10 +184,10 @@ final class SurplusHeldOutputs implements AutoCloseable {
   }
 
   private boolean hasUniqueIdentities() {
-    return sinkKey.isEmpty() && !context.raisesVersions();
+    return sinkKey.isEmpty() && !matchesIntervals;
   }
 
-  /** Hashes the row's key at the sink, or else its id. A raised version replaces its interval. */
+  /** Hashes the row's key at the sink, or else its interval or id. */
   private long hashIdentity(Records records, int row) {
     Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
     int[] keyIndexes =

@@ -1223,7 +1223,8 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.sendValues("source", 200, 400);
     waitUntil(() -> assertThat(graph.sumTotals()).isGreaterThanOrEqualTo(10));
 
-    assertRefused(graph.pipeline, graph.name, badRevision, "without draining");
+    assertRefused(
+        graph.pipeline, graph.name, badRevision, "split the windows of observedSort.step");
     graph.expectSum("sorts7-7", badRevision, 30);
   }
 

@@ -271,17 +271,17 @@ class ReplayOutputsTest extends ReplayFixture {
   @ParameterizedTest
   @CsvSource({
     "redirected, '', true",
-    "redirectedSort, '" + SORT + ", ', true",
+    "redirectedWindow, ', " + WINDOW + "', true",
     "unredirected, '', false"
   })
   void countsTheSurplusOfARedirectedBacklog(String name, String steps, boolean isRedirected)
       throws IOException {
     Pipeline pipeline = createPipeline(name);
     String formerPath = isRedirected ? "dead" : name + "Former";
-    String badRevision = pipeline.applyGraph(steps + "{filter: value > 1}", formerPath);
+    String badRevision = pipeline.applyGraph("{filter: value > 1}" + steps, formerPath);
     pipeline.sendValues(1, 3);
-    pipeline.applyGraph(steps + BELOW_THREE, formerPath);
-    pipeline.applyGraph(steps + BELOW_THREE, name);
+    pipeline.applyGraph(BELOW_THREE + steps, formerPath);
+    pipeline.applyGraph(BELOW_THREE + steps, name);
     if (isRedirected) {
       pipeline.runJson(
           "backlog", "redirect", name + ".out", "--id-suffix=", "--allow-reorder", "--yes");
