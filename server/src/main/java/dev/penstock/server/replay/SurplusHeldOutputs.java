@@ -31,7 +31,6 @@ final class SurplusHeldOutputs implements AutoCloseable {
   /** An estimate for an entry of a map, with an id. */
   private static final int BYTES_PER_ENTRY = 160;
 
-  private final ReplayContext context;
   private final DeliveredIntervals delivered;
   private final SinkKey sinkKey;
   private final List<String> tagNames;
@@ -65,7 +64,6 @@ final class SurplusHeldOutputs implements AutoCloseable {
       KeptWindowCheck keptWindows,
       List<ReplayCursor.Range> ranges,
       ReplayJob replay) {
-    this.context = context;
     sinkKey = new SinkKey(context);
     tagNames = context.getEmitter().getLogic().tags();
     matchesIntervals =
