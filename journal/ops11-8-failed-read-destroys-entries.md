@@ -9,6 +9,9 @@ but only for a log with other replicas, which repair it.
 
 **Tests.** `LogStoreTest.keepsTheEntriesOfAnOnlyReplicaWhileReadsFail`, for spill files and segments, and `reclaimsAnUnreadableSegmentOfReplicatedLogs`.
 
+**A second fault.** With that fix, the script's server halted: it could not open the directory to sync a new segment's name, and took that for a failed sync.
+Nothing was synced at that point, so the write is now repeated (`LogStoreTest.repeatsAWriteWhoseDirectoryCannotBeOpened`).
+
 **Cost.** A lasting read error in a segment of an only replica stops that shard's reclamation, and so its ingestion.
 
 **Why no generator reached it.** The simulated disk had no failing reads.

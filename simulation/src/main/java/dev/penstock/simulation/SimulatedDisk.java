@@ -5,6 +5,7 @@ import dev.penstock.runtime.SpaceErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class SimulatedDisk implements Disk {
   private long syncCount;
   private long delayedSyncCount;
   private int failingSyncCount;
+  private int failingDirectoryOpenCount;
   private boolean areWritesFailing;
   private Predicate<String> hasReadErrors = _ -> false;
   private int handleGeneration;
@@ -129,6 +131,11 @@ public final class SimulatedDisk implements Disk {
     this.hasReadErrors = hasReadErrors;
   }
 
+  /** Fails the next {@code count} syncs of the directory before they start. */
+  public void failNextDirectoryOpens(int count) {
+    failingDirectoryOpenCount = count;
+  }
+
   /** Fails all writes with an error that is no lack of space. */
   public void setWritesFailing(boolean areWritesFailing) {
     this.areWritesFailing = areWritesFailing;
@@ -198,7 +205,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void syncDirectory() {
+  public void syncDirectory() throws IOException {
+    if (failingDirectoryOpenCount > 0) {
+      failingDirectoryOpenCount--;
+      throw new FileSystemException("log", null, "Too many open files");
+    }
     beginSync();
     unsyncedDirectoryOperations.forEach(Runnable::run);
     unsyncedDirectoryOperations.clear();

@@ -6,6 +6,7 @@ import dev.penstock.runtime.SpaceErrors;
 import dev.penstock.runtime.Worker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -211,8 +212,13 @@ final class GroupCommitter {
     } catch (IOException e) {
       return Optional.of(e);
     }
-    for (SegmentWrite write : group.writes) {
-      write.segment.file.sync();
+    try {
+      for (SegmentWrite write : group.writes) {
+        write.segment.file.sync();
+      }
+    } catch (FileSystemException e) {
+      // The directory of a new file could not be opened, so no sync has failed.
+      return Optional.of(e);
     }
     if (group.marks != null) {
       marks.writeContent(group.marks);

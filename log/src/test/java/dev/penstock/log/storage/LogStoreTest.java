@@ -88,6 +88,19 @@ class LogStoreTest implements LogStore.Listener {
   }
 
   @Test
+  void repeatsAWriteWhoseDirectoryCannotBeOpened() throws IOException {
+    LogStore store = restartStore();
+    disk.failNextDirectoryOpens(20);
+
+    appendEntries(store, 300);
+    simulation.runFor(TIMEOUT);
+
+    StoredLog recovered = restartStore().getLogs().getFirst();
+    assertThat(recovered.getEndOffset()).isEqualTo(300);
+    assertThat(countUnreadable(recovered)).isZero();
+  }
+
+  @Test
   void reclaimsAnUnreadableSegmentOfReplicatedLogs() throws IOException {
     LogStore store = restartStore();
     disk.setReadErrors(name -> name.startsWith("wal-"));
