@@ -1,5 +1,7 @@
 package dev.penstock.engine.entry;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Column;
 import dev.penstock.core.data.Origin;
@@ -24,6 +26,11 @@ public record EntryBody(byte[] prefix, byte[] rows) {
 
   /** As {@link #NODE_TAG}, where a discard has dropped records. The rows can be absent. */
   private static final byte GAP_TAG = 3;
+
+  /** As {@link #GAP_TAG}, with the latest ingest time of the dropped records before the routes. */
+  private static final byte TIMED_GAP_TAG = 4;
+
+  private static final int CONTENT_POSITION = 1 + Integer.BYTES;
 
   private static final RecordCodec<Barrier.IngestorLogic> LOGIC =
       RecordCodec.of(Barrier.IngestorLogic.class);
@@ -71,14 +78,28 @@ public record EntryBody(byte[] prefix, byte[] rows) {
   /** Returns whether a discard has dropped records of the entry, or just before it. */
   public static boolean marksGap(byte[] payload) {
     ByteBuffer body = EntryFormat.readBody(payload);
-    return body.hasRemaining() && body.get() == GAP_TAG;
+    byte tag = body.hasRemaining() ? body.get() : 0;
+    return tag == GAP_TAG || tag == TIMED_GAP_TAG;
   }
 
-  /** Returns this output of a node such that {@link #marksGap} is true. */
-  public EntryBody withGap() {
-    byte[] tagged = prefix.length == 0 ? encodePrefix(GAP_TAG, prefix) : prefix.clone();
-    tagged[0] = GAP_TAG;
-    return new EntryBody(tagged, rows);
+  /** Returns the argument of {@link #withGap}, or 0 if the entry has none. */
+  public static long readGapNanos(byte[] payload) {
+    ByteBuffer body = EntryFormat.readBody(payload);
+    return body.hasRemaining() && body.get() == TIMED_GAP_TAG
+        ? body.getLong(body.position() + Integer.BYTES)
+        : 0;
+  }
+
+  /**
+   * Returns this output of a node such that {@link #marksGap} is true.
+   *
+   * @param gapNanos the latest ingest time of the dropped records, if that can follow the entry's
+   */
+  public EntryBody withGap(long gapNanos) {
+    byte[] routes =
+        Arrays.copyOfRange(prefix, Math.min(CONTENT_POSITION, prefix.length), prefix.length);
+    return new EntryBody(
+        encodePrefix(TIMED_GAP_TAG, Bytes.concat(Longs.toByteArray(gapNanos), routes)), rows);
   }
 
   public int getSizeBytes() {
@@ -86,7 +107,7 @@ public record EntryBody(byte[] prefix, byte[] rows) {
   }
 
   private static byte[] encodePrefix(byte tag, byte[] content) {
-    return ByteBuffer.allocate(1 + Integer.BYTES + content.length)
+    return ByteBuffer.allocate(CONTENT_POSITION + content.length)
         .put(tag)
         .putInt(content.length)
         .put(content)
@@ -105,8 +126,9 @@ public record EntryBody(byte[] prefix, byte[] rows) {
         return null;
       }
       byte tag = body.get();
-      byte[] content = new byte[body.getInt()];
-      body.get(content);
+      int skippedBytes = tag == TIMED_GAP_TAG ? Long.BYTES : 0;
+      byte[] content = new byte[body.getInt() - skippedBytes];
+      body.position(body.position() + skippedBytes).get(content);
       if (!body.hasRemaining()) {
         return null;
       }

@@ -91,6 +91,21 @@ public final class FeedEntry {
     return marksGap;
   }
 
+  /**
+   * Returns the latest ingest time of the entry, its rows and those that a discard has dropped from
+   * it. The time of a keyed relay's stream can lag far behind that of its rows.
+   */
+  public long getLatestIngestTimeNanos() {
+    long entryNanos = header.origin().ingestTimeNanos();
+    if (header.mark().revisions() == null) {
+      return entryNanos;
+    }
+    Junction.Output rows = getRecords();
+    return Math.max(
+        Math.max(entryNanos, EntryBody.readGapNanos(whole.payload)),
+        rows == null ? entryNanos : rows.records().getLatestIngestTimeNanos());
+  }
+
   public long getPosition() {
     return header.mark().position();
   }

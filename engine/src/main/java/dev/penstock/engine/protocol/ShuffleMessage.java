@@ -39,7 +39,7 @@ public sealed interface ShuffleMessage {
    * @param basePosition a row's position in the input, minus its origin row
    * @param endPosition the position of the step
    * @param minRevision a partition refuses the rows until its stream has this barrier
-   * @param hasGap whether a discard may have dropped rows of the step
+   * @param gapNanos the latest ingest time of the rows that a discard may have dropped, or 0
    * @param heldRevision the revision of rows that a sort has held across a barrier, or 0
    * @param indexes the receiving partitions
    * @param previousPositions for each of them, the input position that it must have reached
@@ -50,7 +50,7 @@ public sealed interface ShuffleMessage {
       long basePosition,
       long endPosition,
       long minRevision,
-      boolean hasGap,
+      long gapNanos,
       long heldRevision,
       long[] indexes,
       long[] previousPositions) {}

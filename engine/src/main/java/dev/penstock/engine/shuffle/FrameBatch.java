@@ -200,7 +200,9 @@ final class FrameBatch {
       if (part.indexes.get(index)) {
         ShuffleMessage.Header header = part.frame.header();
         positionsByInputId.put(header.inputId(), header.endPosition());
-        gapNanos = header.hasGap() ? Math.max(gapNanos, part.timeNanos) : gapNanos;
+        if (header.gapNanos() != 0) {
+          gapNanos = Math.max(gapNanos, Math.max(header.gapNanos(), part.timeNanos));
+        }
       }
     }
     return new StateUpdate.ShuffleProgress(positionsByInputId, gapNanos);

@@ -35,11 +35,11 @@ public final class ShuffleSender {
    * The re-keyed rows of one step.
    *
    * @param minRevision the barrier that they must follow
-   * @param hasGap whether a discard may have dropped rows, which every partition must learn
+   * @param gapNanos see {@link ShuffleMessage.Header#gapNanos}; every partition must learn it
    * @param heldRevision see {@link ShuffleMessage.Header#heldRevision}
    */
   public record Rows(
-      StreamHeader header, Records records, long minRevision, boolean hasGap, long heldRevision) {}
+      StreamHeader header, Records records, long minRevision, long gapNanos, long heldRevision) {}
 
   private static final class PendingStep {
     final Rows rows;
@@ -57,7 +57,7 @@ public final class ShuffleSender {
         indexesByRow[row] = Keys.selectPartition(rows.records.keys(), row, partitionCount);
         uncommittedIndexes.set(indexesByRow[row]);
       }
-      if (rows.hasGap) {
+      if (rows.gapNanos != 0) {
         uncommittedIndexes.set(0, partitionCount);
       }
     }
@@ -258,7 +258,7 @@ public final class ShuffleSender {
         end.position() - (end.nextRecordNumber() - 1 - firstNumber),
         end.position(),
         step.rows.minRevision,
-        step.rows.hasGap,
+        step.rows.gapNanos,
         step.rows.heldRevision,
         indexes,
         previousPositions);

@@ -61,7 +61,7 @@ record StreamAppender(LogWriter writer, ShuffleGroup.Summary summary) {
         head.nextRecordNumber() + rowCount,
         new RevisionRange(oldestHeldRevision, stream.barrierRevision()),
         summary.getHeldTimesAfter(head),
-        marksGap ? body.withGap() : body,
+        marksGap ? body.withGap(0) : body,
         updates);
   }
 

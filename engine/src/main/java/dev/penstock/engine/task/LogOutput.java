@@ -245,7 +245,7 @@ final class LogOutput implements TaskOutput {
       return applyStep(program, step, step.getInputRecords(), wakeLane);
     }
     if (step.hasDiscardedRows()) {
-      recordGap(step.getHeader().origin());
+      recordGap(step);
     }
     Program current = ownStream.selectProgram(program, step.getHeader().origin().partitionId());
     if (current == null
@@ -274,7 +274,7 @@ final class LogOutput implements TaskOutput {
     runner.finishTasks(header.origin().partitionId());
     if (results.getOwnStream().barrierRevision() > 0
         && (step.hasDiscardedRows() || step.getEntry().getRecordCount() > 0)) {
-      recordGap(header.origin());
+      recordGap(step);
     }
     skippedSteps.addStep(step, onDone);
     if (isLast) {
@@ -442,9 +442,9 @@ final class LogOutput implements TaskOutput {
     }
   }
 
-  private void recordGap(Origin input) {
-    runner.finishTasks(input.partitionId());
-    Holder.recordGap(state.getStore(), input.ingestTimeNanos());
+  private void recordGap(Step step) {
+    runner.finishTasks(step.getHeader().origin().partitionId());
+    Holder.recordGap(state.getStore(), step.getGapNanos());
     junctionState.appendUpdates();
   }
 

@@ -155,7 +155,7 @@ final class RelayStream implements ShuffleMember {
             step.getHeader(),
             records,
             input.openRevision(),
-            step.hasDiscardedRows(),
+            step.hasDiscardedRows() ? step.getGapNanos() : 0,
             origin.revision() < input.requiredRevision() ? origin.revision() : 0),
         onCommitted);
   }

@@ -91,7 +91,7 @@ final class ResultWriter {
                 mark.nextRecordNumber(),
                 mark.revisions(),
                 mark.getHeldTimes(),
-                step.hasDiscardedRows() ? body.withGap() : body,
+                step.hasDiscardedRows() ? body.withGap(step.getGapNanos()) : body,
                 result.updates()));
   }
 

@@ -19,7 +19,8 @@ import java.util.concurrent.TimeUnit;
 final class SkippedSteps {
   private static final long COALESCING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private record Run(StreamHeader last, boolean hasDiscardedRows, List<Runnable> completions) {}
+  /** {@code gapNanos} is 0 unless a step has discarded rows. */
+  private record Run(StreamHeader last, long gapNanos, List<Runnable> completions) {}
 
   private final EventLoop loop;
   private final LogWriter writer;
@@ -46,7 +47,8 @@ final class SkippedSteps {
           partitionId,
           new Run(
               header,
-              step.hasDiscardedRows() || (run != null && run.hasDiscardedRows),
+              Math.max(
+                  step.hasDiscardedRows() ? step.getGapNanos() : 0, run == null ? 0 : run.gapNanos),
               completions));
     }
   }
@@ -65,7 +67,7 @@ final class SkippedSteps {
           last.mark().nextRecordNumber(),
           last.mark().revisions(),
           last.mark().getHeldTimes(),
-          run.hasDiscardedRows ? EntryBody.EMPTY.withGap() : EntryBody.EMPTY,
+          run.gapNanos != 0 ? EntryBody.EMPTY.withGap(run.gapNanos) : EntryBody.EMPTY,
           List.of());
     }
     writer.runAfterCommit(() -> run.completions().forEach(Runnable::run));

@@ -84,6 +84,13 @@ final class Step {
     return hasDiscardedRows;
   }
 
+  /** Returns an upper bound for the ingest time of the rows that a discard has dropped. */
+  long getGapNanos() {
+    return listEntries().stream()
+        .mapToLong(FeedEntry::getLatestIngestTimeNanos)
+        .reduce(entry.getLatestIngestTimeNanos(), Math::max);
+  }
+
   void markDiscarded() {
     hasDiscardedRows |= entry.getRecordCount() > 0;
   }

@@ -3,7 +3,6 @@ package dev.penstock.testing.simulator;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.penstock.control.api.NodePlacement;
 import dev.penstock.graph.Operation;
 import dev.penstock.simulation.Simulation;
 import java.time.Duration;
@@ -56,9 +55,9 @@ final class LaggingInputTest {
     assertThat(getOutputs("repeated"))
         .singleElement()
         .satisfies(fields -> assertThat(fields).containsEntry("partial", true));
-    long position = getHeadPosition("p.slow");
+    long position = cluster.getHeadPosition("p.slow");
     simulation.runFor(Duration.ofSeconds(10));
-    assertThat(getHeadPosition("p.slow")).isEqualTo(position);
+    assertThat(cluster.getHeadPosition("p.slow")).isEqualTo(position);
   }
 
   @Test
@@ -154,18 +153,6 @@ final class LaggingInputTest {
 
   private void appendRecord(String nodeId, String key) {
     cluster.appendRecords(nodeId, List.of(key));
-  }
-
-  private long getHeadPosition(String nodeId) {
-    NodePlacement node = cluster.getNode(nodeId);
-    return cluster
-        .members
-        .await(member ->
-            member
-                .inspector()
-                .readEntries(node.instances().getFirst().primary(), node.nodeKey(), 0, 0))
-        .head()
-        .position();
   }
 
   private List<Map<String, Object>> getOutputs(String key) {

@@ -178,6 +178,42 @@ final class PartitionedWindowTest {
     assertThat(awaitOutputs("recordCount")).containsExactly("2 true");
   }
 
+  /** The relay's time stands still while {@code p.clean} is paused, and so lags behind its rows. */
+  @ParameterizedTest
+  @CsvSource({"minutes, relay", "count, second", "count, recount"})
+  void windowIsPartialAfterADiscardBehindARelayWhoseTimeLags(String discardedName, String input) {
+    String counter = "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}";
+    String window = MINUTE.replace("'1h'", "'1h', 'maxClockSkew': '2s'");
+    String relay = "'kind': 'relay', 'key': 'key', 'inputs': ";
+    cluster.applyChange(
+        List.of(
+            createIngestor("a", 1, 1),
+            createIngestor("b", 2, 1),
+            createJunction("clean", "'b'", "{'filter': true}"),
+            createNode("p.relay", "data-3", relay + "['a', 'clean']"),
+            createJunction("count", "'relay'", counter),
+            createJunction("recount", "'count'", counter),
+            createNode("p.second", "data-3", relay + "['count']"),
+            createJunction("minutes", "'" + input + "'", window),
+            createEmitter()));
+    cluster.setPaused("p.clean", true);
+    cluster.setPaused("p." + discardedName, true);
+    cluster.simulation.runFor(Duration.ofMinutes(3));
+    long startSeconds = 1_800_000_180;
+    cluster.appendTimes("p.a", startSeconds + 1);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    Map<Long, Long> positions =
+        Map.of(cluster.getNode("p.relay").nodeKey(), cluster.getHeadPosition("p.relay"));
+    AdminCommand discard = new AdminCommand.DiscardBacklog("p." + discardedName, 1, positions);
+    cluster.members.await(member -> member.control().runCommand("operator", discard));
+    cluster.setPaused("p." + discardedName, false);
+    cluster.setPaused("p.clean", false);
+    cluster.simulation.runFor(Duration.ofMinutes(1));
+    cluster.appendTimes("p.a", startSeconds + 2, startSeconds + 60);
+
+    assertThat(awaitOutputs("recordCount")).containsExactly("1 true");
+  }
+
   @Test
   void windowBehindARelayHasAllPartsOfAnUploadForANewOrIdleKey() {
     cluster.applyChange(

@@ -142,6 +142,15 @@ final class ScriptedCluster {
     simulation.runFor(Duration.ofSeconds(1));
   }
 
+  long getHeadPosition(String nodeId) {
+    NodePlacement node = getNode(nodeId);
+    String primary = node.instances().getFirst().primary();
+    return members
+        .await(member -> member.inspector().readEntries(primary, node.nodeKey(), 0, 0))
+        .head()
+        .position();
+  }
+
   NodePlacement getNode(String nodeId) {
     return members.await(member -> member.control().getNode(nodeId));
   }
