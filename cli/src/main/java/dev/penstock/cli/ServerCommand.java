@@ -1,5 +1,6 @@
 package dev.penstock.cli;
 
+import dev.penstock.control.leader.ColdBackup;
 import dev.penstock.server.Server;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,9 +34,16 @@ final class ServerCommand implements Callable<Integer> {
           "All servers start from a cold backup, for which they were stopped at TIME, such as 2027-01-10T05:00:00Z. Every control server needs it once.")
   private @Nullable Instant coldBackupTime;
 
+  @Option(
+      names = "--restored-tokens",
+      paramLabel = "keep|revoke",
+      description =
+          "With --restored-from, required if the backup has tokens besides the administrator's. 'keep' makes them all valid, also those that were revoked after the backup.")
+  private ColdBackup.@Nullable TokenPolicy tokenPolicy;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Server server = Server.start(configFile, bootstrap, coldBackupTime);
+    Server server = Server.start(configFile, bootstrap, coldBackupTime, tokenPolicy);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

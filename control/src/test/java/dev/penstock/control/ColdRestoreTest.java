@@ -4,7 +4,9 @@ import static dev.penstock.control.ControlCluster.createIngestor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
+import dev.penstock.control.api.Token;
 import dev.penstock.control.leader.ColdBackup;
+import dev.penstock.control.leader.ColdBackup.TokenPolicy;
 import dev.penstock.control.protocol.Hashes;
 import dev.penstock.core.data.RestoreEpoch;
 import dev.penstock.core.data.RestoreGap;
@@ -12,9 +14,14 @@ import dev.penstock.simulation.SimulatedServer;
 import dev.penstock.slice.SliceItem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Control servers that start with the time of a cold backup. */
 final class ColdRestoreTest {
@@ -98,6 +105,52 @@ final class ColdRestoreTest {
     assertThat(listValidSecrets()).containsExactly("first", "second");
   }
 
+  @ParameterizedTest
+  @EnumSource(TokenPolicy.class)
+  void acceptsNoTokenOfTheBackupWithoutAPolicy(TokenPolicy policy) {
+    cluster.submitChange(createIngestor("p.in", ""));
+    createToken("first");
+
+    assertThat(collectValidSecrets(null)).isEmpty();
+    assertThat(cluster.getItems(SliceItem.Log.class)).isEmpty();
+
+    assertThat(collectValidSecrets(policy))
+        .isEqualTo(policy == TokenPolicy.KEEP ? Set.of("first") : Set.of());
+    assertThat(RestoreEpoch.fromGeneration(cluster.getInstance("p.in").generation()).isRestored())
+        .isTrue();
+  }
+
+  @Test
+  void revokesNoTokenThatWasCreatedAfterTheRestore() {
+    createToken("first");
+    assertThat(collectValidSecrets(TokenPolicy.REVOKE)).isEmpty();
+    createToken("second");
+
+    assertThat(collectValidSecrets(TokenPolicy.REVOKE)).containsExactly("second");
+    assertThat(collectValidSecrets(null)).containsExactly("second");
+  }
+
+  private void createToken(String secret) {
+    cluster.runCommand(
+        new AdminCommand.CreateToken(
+            new Token(secret, Token.Role.OPERATOR, List.of()), Hashes.computeSha256(secret)));
+  }
+
+  /** Restarts from one backup, and returns the secrets that are accepted at any time. */
+  private Set<String> collectValidSecrets(@Nullable TokenPolicy policy) {
+    cluster.simulation.getServers().forEach(SimulatedServer::kill);
+    cluster.coldBackup =
+        new ColdBackup(
+            1000, "grid", Hashes.computeSha256(ControlCluster.SECRET), List.of(), policy);
+    cluster.simulation.startAll();
+    Set<String> secrets = new HashSet<>();
+    for (int step = 0; step < 5000; step++) {
+      cluster.simulation.runFor(Duration.ofMillis(2));
+      secrets.addAll(listValidSecrets());
+    }
+    return secrets;
+  }
+
   private void setAdminSecrets(String... secrets) {
     cluster.runCommand(new AdminCommand.SetAdminSecrets(computeHashes(secrets)));
   }
@@ -110,7 +163,7 @@ final class ColdRestoreTest {
 
   private static ColdBackup createBackup(long timeNanos, String secret, String... replacedSecrets) {
     return new ColdBackup(
-        timeNanos, "grid", Hashes.computeSha256(secret), computeHashes(replacedSecrets));
+        timeNanos, "grid", Hashes.computeSha256(secret), computeHashes(replacedSecrets), null);
   }
 
   private static List<String> computeHashes(String... secrets) {

@@ -137,8 +137,13 @@ public final class Server {
    *
    * @param bootstrap whether it may create a new cluster if no control server has any state
    * @param coldBackupTime when the data directories were copied, if all servers start from copies
+   * @param tokenPolicy what happens to the tokens of those copies
    */
-  public static Server start(Path configFile, boolean bootstrap, @Nullable Instant coldBackupTime)
+  public static Server start(
+      Path configFile,
+      boolean bootstrap,
+      @Nullable Instant coldBackupTime,
+      ColdBackup.@Nullable TokenPolicy tokenPolicy)
       throws IOException {
     ServerConfig config = ServerConfig.read(configFile);
     if (bootstrap && !config.hasRole(ServerConfig.CONTROL_ROLE)) {
@@ -146,6 +151,9 @@ public final class Server {
     }
     if (coldBackupTime != null && coldBackupTime.isAfter(Instant.now())) {
       throw new IllegalArgumentException("--restored-from is in the future: " + coldBackupTime);
+    }
+    if (coldBackupTime == null && tokenPolicy != null) {
+      throw new IllegalArgumentException("--restored-tokens needs --restored-from");
     }
     CompilerPriority.lowerPriority();
     InetAddress bindAddress = config.resolveBindAddress();
@@ -158,7 +166,8 @@ public final class Server {
                 Instant.EPOCH.until(coldBackupTime, ChronoUnit.NANOS),
                 server.credentials.identity().getClusterId(),
                 Hashes.computeSha256(server.credentials.token()),
-                Credentials.readReplacedTokenHashes(configDirectory));
+                Credentials.readReplacedTokenHashes(configDirectory),
+                tokenPolicy);
     long incarnation = new SecureRandom().nextLong();
     server.loops.supervisor.call(() -> server.createAgent(incarnation, bootstrap, coldBackup));
     Inspector inspector = server.assembleShards(incarnation);

@@ -33,7 +33,10 @@ public final class ServerTraining {
     setup.createCluster(configs);
     for (ServerConfig config : configs) {
       Server.start(
-          setup.getConfigFile(config.name()), config.hasRole(ServerConfig.CONTROL_ROLE), null);
+          setup.getConfigFile(config.name()),
+          config.hasRole(ServerConfig.CONTROL_ROLE),
+          null,
+          null);
     }
     List<String> command = List.of(arguments).subList(1, arguments.length);
     Process benchmark = new ProcessBuilder(command).inheritIO().start();

@@ -61,6 +61,7 @@ final class SessionManager {
   private final long startRevision;
   private final long startNanos;
   private boolean isTransferring;
+  private boolean hasLoggedTokenPolicy;
 
   SessionManager(
       LeaderContext context,
@@ -223,6 +224,12 @@ final class SessionManager {
     if (!FeatureLevels.mayRegister(context.state, hello.info().release())) {
       closeSession(server);
       sendFeatureLevel(server);
+    } else if (needsTokenPolicy()) {
+      if (!hasLoggedTokenPolicy) {
+        hasLoggedTokenPolicy = true;
+        LOG.error(
+            "Admitting no server: the cold backup has tokens that may have been revoked since. Restart the control servers with --restored-tokens revoke, or with --restored-tokens keep to make them all valid");
+      }
     } else if (restoreCommand != null) {
       // No server may compute an output, read a source or accept a token as of the backup.
       if (!session.registering) {
@@ -249,6 +256,15 @@ final class SessionManager {
     }
   }
 
+  /** Returns whether a cold restore waits for the operator's choice about the backup's tokens. */
+  private boolean needsTokenPolicy() {
+    ColdBackup backup = context.environment.coldBackup();
+    return backup != null
+        && backup.tokenPolicy() == null
+        && context.environment.isColdRestorePending(context.state)
+        && !backup.listUnconfirmedNames(context.state.getAccess().getTokens()).isEmpty();
+  }
+
   /** Returns the next command that a cold restore requires, or null. */
   private @Nullable Command createColdRestoreCommand() {
     ColdBackup backup = context.environment.coldBackup();
@@ -261,18 +277,23 @@ final class SessionManager {
     Token owner = tokens.findToken(backup.adminSecretHash());
     if (backup.hasReplacedSecret(tokens)
         && (owner == null || (isPending && owner.equals(Token.BOOTSTRAP)))) {
-      return new Command.Administer(
-          context.generateId(),
-          "--restored-from",
-          context.getEpochNanos(),
-          new AdminCommand.SetAdminSecrets(List.of(backup.adminSecretHash())),
-          true);
+      return createRestoreAction(
+          new AdminCommand.SetAdminSecrets(List.of(backup.adminSecretHash())));
     }
-    return isPending
+    if (!isPending) {
+      return null;
+    }
+    List<String> unconfirmedNames = backup.listUnconfirmedNames(tokens);
+    return unconfirmedNames.isEmpty()
         ? new Command.RecordColdRestore(
             new RestoreGap(backup.timeNanos(), context.getEpochNanos(), backup.clusterId()),
             context.generateId())
-        : null;
+        : createRestoreAction(new AdminCommand.RevokeTokens(unconfirmedNames));
+  }
+
+  private Command createRestoreAction(AdminCommand action) {
+    return new Command.Administer(
+        context.generateId(), "--restored-from", context.getEpochNanos(), action, true);
   }
 
   private void proposeAndAdmit(String server, Session session, Command command) {
