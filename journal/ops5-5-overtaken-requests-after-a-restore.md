@@ -14,6 +14,9 @@
 
 **Test.** `ResendTest.storesTheRequestsThatARetryOvertakesAfterARestore`.
 
-**Cost.** The overtaken requests are stored after the one that overtook them. During that period, a producer that skips sequences or starts above 0 has a second window of up to about 500 bytes. It keeps its first range and the three widest others, so a request from a further range still gets 409. `Reason` has a new value.
+**Cost.** The overtaken requests are stored after the one that overtook them. During that period, a producer that skips sequences or starts above 0 has a second window of up to about 500 bytes. It keeps its first range and the three widest others, and the start of the lowest range that it has dropped. `Reason` has two new values.
+
+**Beyond four ranges.** At first, a request from a dropped range got the 409 of a stored one, so its producer lost it without notice. Telling the two apart takes memory for each request of a producer whose sequences are times.
+Joining two ranges would store the requests between them twice. The answer is now 410, and the producer has the missing fact: whether the restored cluster has acknowledged that request. The same test covers it.
 
 **Why no generator reached it.** The sources of the simulator's restore run are native producers, and they stop during the restore.

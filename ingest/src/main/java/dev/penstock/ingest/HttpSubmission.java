@@ -329,6 +329,11 @@ final class HttpSubmission {
             case NOT_FOUND -> createReceiptsExpired();
             case RECEIPTS_LOST -> new HttpFailure(409, refused.detail());
             case CONTENT_CONFLICT -> createConflict();
+            case SEQUENCE_UNKNOWN ->
+                new HttpFailure(
+                    410,
+                    refused.detail()
+                        + "; unless it has had status 200 since the restore, send it under a new Penstock-Producer-Id");
             case SEQUENCE_TOO_OLD ->
                 new HttpFailure(
                     409,

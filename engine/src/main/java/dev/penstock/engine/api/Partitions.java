@@ -288,6 +288,8 @@ public interface Partitions {
      * After a restore, the request {@code lastSequence} has overtaken this one. Send it under
      * {@link #getSkippedProducerId}.
      */
-    SEQUENCE_SKIPPED
+    SEQUENCE_SKIPPED,
+    /** After a restore, the partition no longer knows whether the sequence was skipped or used. */
+    SEQUENCE_UNKNOWN
   }
 }

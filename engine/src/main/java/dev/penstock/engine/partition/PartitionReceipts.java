@@ -93,14 +93,21 @@ final class PartitionReceipts {
     }
     String subject =
         "Sequence " + request.sequence() + " of producer " + getClientProducerId(request);
-    return producers.listReceipts(windowId).stream()
-            .anyMatch(receipt -> receipt.sequence() == request.sequence())
-        ? new AppendResult.Refused(
-            Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence)
-        : new AppendResult.Refused(
-            Reason.SEQUENCE_TOO_OLD,
-            subject + " is below its latest sequence " + lastSequence + " and has no receipt",
-            lastSequence);
+    List<Receipt> receipts = producers.listReceipts(windowId);
+    if (receipts.stream().anyMatch(receipt -> receipt.sequence() == request.sequence())) {
+      return new AppendResult.Refused(
+          Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence);
+    }
+    if (skippedSequences.mayBeInDroppedRange(request.producerId(), request.sequence())) {
+      return new AppendResult.Refused(
+          Reason.SEQUENCE_UNKNOWN,
+          subject + " has no receipt, and may be in a range that was skipped after a restore",
+          lastSequence);
+    }
+    return new AppendResult.Refused(
+        Reason.SEQUENCE_TOO_OLD,
+        subject + " is below its latest sequence " + lastSequence + " and has no receipt",
+        lastSequence);
   }
 
   /**

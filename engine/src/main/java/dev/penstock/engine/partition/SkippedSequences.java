@@ -16,7 +16,7 @@ import java.util.OptionalLong;
  *
  * <p>A range is stored as a receipt in a window with {@link ProducerTable#SKIPPED_PREFIX}, so it is
  * copied and expires like any other. Its {@code contentHash} and {@code sequence} are the exclusive
- * bounds.
+ * bounds. If they are equal, it marks the start of the lowest range that the window has dropped.
  */
 final class SkippedSequences {
   /** A producer whose sequences are times skips some with each request. */
@@ -34,6 +34,12 @@ final class SkippedSequences {
         .filter(range -> range.contentHash() < sequence && sequence < range.sequence())
         .mapToLong(Receipt::sequence)
         .min();
+  }
+
+  /** Returns whether {@code sequence} can be in a range that the producer's window has dropped. */
+  boolean mayBeInDroppedRange(String producerId, long sequence) {
+    return producers.listReceipts(ProducerTable.SKIPPED_PREFIX + producerId).stream()
+        .anyMatch(range -> isDropMarker(range) && range.sequence() < sequence);
   }
 
   /**
@@ -57,27 +63,44 @@ final class SkippedSequences {
       return;
     }
     String windowId = ProducerTable.SKIPPED_PREFIX + producerId;
-    List<Receipt> ranges = new ArrayList<>(producers.listReceipts(windowId));
-    Receipt added =
-        new Receipt(
-            receipt.sequence(),
-            lastSequence,
-            receipt.firstRecordNumber(),
-            0,
-            receipt.revision(),
-            receipt.schemaIndex(),
-            0);
-    ranges.add(added);
+    List<Receipt> stored = producers.listReceipts(windowId);
+    List<Receipt> ranges = new ArrayList<>(stored);
+    ranges.add(createRange(receipt, lastSequence, receipt.sequence()));
     List<Receipt> sinceRestore =
-        ranges.stream().filter(range -> range.firstRecordNumber() >= minRecordNumber).toList();
+        ranges.stream()
+            .filter(range -> !isDropMarker(range) && range.firstRecordNumber() >= minRecordNumber)
+            .toList();
     if (sinceRestore.size() > MAX_RANGE_COUNT) {
-      ranges.remove(
+      Receipt dropped =
           Collections.min(
               sinceRestore.subList(1, sinceRestore.size()).reversed(),
-              Comparator.comparingLong(range -> range.sequence() - 1 - range.contentHash())));
+              Comparator.comparingLong(range -> range.sequence() - 1 - range.contentHash()));
+      long start = dropped.contentHash();
+      int index = ranges.indexOf(dropped);
+      if (mayBeInDroppedRange(producerId, start + 1)) {
+        ranges.remove(index);
+      } else {
+        ranges.set(index, createRange(dropped, start, start));
+        ranges.removeIf(range -> isDropMarker(range) && range.sequence() > start);
+      }
     }
-    if (ranges.contains(added)) {
+    if (!ranges.equals(stored)) {
       updates.add(new StateUpdate.ProducerWindow(windowId, nowNanos, ranges));
     }
+  }
+
+  private static Receipt createRange(Receipt receipt, long startSequence, long endSequence) {
+    return new Receipt(
+        endSequence,
+        startSequence,
+        receipt.firstRecordNumber(),
+        0,
+        receipt.revision(),
+        receipt.schemaIndex(),
+        0);
+  }
+
+  private static boolean isDropMarker(Receipt range) {
+    return range.contentHash() == range.sequence();
   }
 }

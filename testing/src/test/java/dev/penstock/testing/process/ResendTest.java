@@ -1,9 +1,11 @@
 package dev.penstock.testing.process;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.process.BackupTest.runOn;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -120,6 +122,9 @@ final class ResendTest extends ClusterFixture {
       }
       assertThat(receiptsBySequence.values()).doesNotHaveDuplicates();
       assertThat(postRecords(restored, "restored.in", 62).statusCode()).isEqualTo(409);
+      // The range of 101 is kept, and that of 109 was dropped. 409 would mean that it is stored.
+      requireAccepted(restored, "restored.in", 101);
+      assertThat(postRecords(restored, "restored.in", 109).statusCode()).isEqualTo(410);
 
       // The backup has neither this ingestor nor its producer.
       new Change(restored).putNode("restored.later", INGESTOR).commit();
@@ -131,6 +136,30 @@ final class ResendTest extends ClusterFixture {
           .commit();
       assertThat(requireAccepted(restored, "restored.renamed", 0)).isEqualTo(receipts);
       assertThat(requireAccepted(restored, "restored.renamed", 1)).isNotEqualTo(receipts);
+    }
+  }
+
+  @Test
+  void deliversNoSecondCopyOfARequestAfterTheCut(@TempDir Path directory) throws IOException {
+    createChange()
+        .putNode("twice.in", INGESTOR)
+        .putNode("twice.out", formatEmitter("in", "twice", "json"))
+        .commit();
+    Path archive = directory.resolve("cluster.backup");
+    runOn(cluster, "backup", archive, "--max-pause", "5s");
+    requireAccepted(cluster, "twice.in", 0);
+    await().until(() -> sink.countDistinctIds("twice") == 8);
+    try (TestCluster restored = TestCluster.start(directory.resolve("restored"), 1, 1)) {
+      restored.runConfirmed("restore " + archive);
+
+      String receipts = requireAccepted(restored, "twice.in", 0);
+
+      List<String> ids = JsonMapper.shared().readTree(receipts).findValuesAsString("id");
+      await()
+          .untilAsserted(() ->
+              assertThat(sink.getRows("twice").stream().map(row -> row.fields().get("_id")))
+                  .containsAll(ids));
+      expectFailure("J20", () -> assertThat(sink.countDistinctIds("twice")).isEqualTo(8));
     }
   }
 
