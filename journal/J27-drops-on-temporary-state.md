@@ -19,4 +19,4 @@ The live ratio of a sort includes the rows that it held at the change, and confi
 **Cost.** A junction with routes reads one byte for each output. More guards on stateful paths end as `failed`, above all where one junction selects by state and has a `window` or `sort`.
 The former logic never runs on the live state, so its outputs there remain an estimate, on which the samples and the earlier live counts must agree.
 
-**Why no generator reached it.** No step of `GuardRun` selects by state. That gap remains.
+**Why no generator reached it.** No step of `GuardRun` selected by state. One now does, but it passes the same records on both states.

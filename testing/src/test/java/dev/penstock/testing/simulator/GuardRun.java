@@ -70,7 +70,10 @@ final class GuardRun {
   private final boolean hasFaults;
   private final boolean replacesEmitter;
 
-  /** Steps before the edited one, which can have state, or fail on 1% of the records. */
+  /**
+   * Steps before the edited one, which can have state and select by it, or fail on 1% of the
+   * records.
+   */
   private final String firstSteps;
 
   /** Whether another branch fails on {@link #RARE_VALUE}, with and without the change. */
@@ -99,6 +102,7 @@ final class GuardRun {
         (random.nextBoolean() ? "{'filter': '1 / (value - 99) < 2'}, " : "")
             + (random.nextBoolean()
                 ? "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, "
+                    + (seed % 3 == 0 ? "" : "{'filter': 'state.n > 0'}, ")
                 : "");
   }
 
