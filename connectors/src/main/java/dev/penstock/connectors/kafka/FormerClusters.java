@@ -46,17 +46,20 @@ final class FormerClusters {
     return update;
   }
 
-  /** Returns the stored settings whose brokers or group differ from those of {@code current}. */
+  /**
+   * Returns the stored settings with the group of {@code current} and other brokers. Any other
+   * group has had a removal of its own, and may since have another reader.
+   */
   static List<Former> listSources(KafkaSource current, Map<String, Long> stored) {
     List<Former> sources = new ArrayList<>();
     long expiredMillis = System.currentTimeMillis() - OFFSET_RETENTION.toMillis();
     stored.forEach((name, value) -> {
       if (name.startsWith(PREFIX) && !name.startsWith(formatPrefix(current))) {
         JsonNode json = JsonMapper.shared().readTree(name.substring(name.lastIndexOf('\n') + 1));
-        sources.add(
-            new Former(
-                KafkaSource.read(PropertyReader.of(json), ""),
-                value == IN_USE || value > expiredMillis));
+        KafkaSource source = KafkaSource.read(PropertyReader.of(json), "");
+        if (source.group().equals(current.group())) {
+          sources.add(new Former(source, value == IN_USE || value > expiredMillis));
+        }
       }
     });
     return sources;

@@ -13,7 +13,6 @@ import dev.penstock.engine.state.SourceState;
 import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Report;
 import dev.penstock.slice.SliceItem.RemovedSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -132,13 +131,20 @@ public final class SourceHandover {
     LogWriter writer = partition.getLog().getWriter();
     long endOffset = finalOffsets.computeIfAbsent(source, _ -> writer.getLog().getEndOffset());
     if (writer.getLog().getCommitOffset() >= endOffset) {
-      SourceState state = writer.getState().getPartition().getSource();
       reply.accept(
-          new SourceMessage.Progress(
-              source,
-              state.copyPositions(),
-              state.getIdentities().copyHashes(),
-              state.getMessages().copyHashes()));
+          ProgressSnapshots.readProgress(writer.getState().getPartition().getSource(), source));
+    }
+  }
+
+  /** Must precede each start of a source that appends to {@code log}. */
+  void storeSnapshots(ServingLog log) {
+    LogWriter writer = log.getWriter();
+    List<StateUpdate> updates =
+        ProgressSnapshots.createSnapshots(
+            writer.getState().getPartition().getSource(),
+            sources.stream().filter(source -> source.ingestorKey() == log.getLogId()).toList());
+    if (!updates.isEmpty()) {
+      writer.appendUpdates(updates, false);
     }
   }
 
@@ -221,12 +227,12 @@ public final class SourceHandover {
 
     /** Thread-safe. Without a successor, {@code writer} is that of the removed source's log. */
     private Future<?> storePositions(Map<String, Long> positions) {
-      List<StateUpdate> updates = new ArrayList<>();
-      positions.forEach((name, value) -> updates.add(new StateUpdate.SourcePosition(name, value)));
+      Map<String, Long> changes = Map.copyOf(positions);
       CompletableFuture<Boolean> committed = new CompletableFuture<>();
       loop.execute(() -> {
         if (equals(attempts.get(source))) {
-          writer.appendUpdates(updates, true);
+          SourceState state = writer.getState().getPartition().getSource();
+          writer.appendUpdates(ProgressSnapshots.createUpdates(state, source, changes), true);
           writer.runAfterCommit(() -> committed.complete(true));
         }
       });

@@ -160,6 +160,7 @@ final class SourceRunner {
               .sorted()
               .toList()
               .hashCode();
+      handover.storeSnapshots(log);
       connection = openConnection(logic, connectionNumber);
     }
     return true;

@@ -39,6 +39,11 @@ public final class HashRing {
     return nextSlot;
   }
 
+  /** Returns how far {@link #getNextSlot} is ahead of {@code formerSlot}, within one turn. */
+  public int countSlotsSince(long formerSlot) {
+    return Math.floorMod(nextSlot - formerSlot, slotCount);
+  }
+
   /** Returns the slots, oldest first. */
   public long[] copyHashes() {
     long[] hashes = new long[slots.length];

@@ -437,6 +437,24 @@ final class KafkaOffsetsTest {
     closeSource(source);
   }
 
+  @Test
+  void commitsNothingToAGroupThatTheIngestorHasLeftEarlier() {
+    Map<String, Long> firstPositions = new ConcurrentHashMap<>();
+    Map<String, Long> secondPositions = new ConcurrentHashMap<>();
+    readAndFinish("p.first", firstPositions, 0);
+    kafka.publishReadings(topic, 1, 2);
+    List<Object> numbers = new CopyOnWriteArrayList<>();
+    SourceConnection second = openSource("p.second", secondPositions, numbers);
+    waitUntil(() -> assertThat(numbers).containsExactly(1L));
+    closeSource(second);
+
+    ingestor.path("source").asObject().put("group", topic + "-next");
+    readAndFinish("p.first", firstPositions, 2);
+
+    ingestor.path("source").asObject().put("group", topic);
+    assertThat(readAndFinish("p.second", secondPositions, 3)).containsExactly(2L, 3L);
+  }
+
   /** Reads the reading 0, and then finishes the source with the brokers of another cluster. */
   private void moveAndRemoveSource(boolean stopsFormerCluster) throws Exception {
     Map<String, Long> positions = new ConcurrentHashMap<>();

@@ -104,6 +104,31 @@ class RemovedSourceTest {
   }
 
   @Test
+  void passesOnNoIdentityThatTheIngestorHasReadUnderItsNextClientId() throws Exception {
+    String name = "moved";
+    appendMessagesAndKillBroker(name, "5");
+    Map<String, Object> source = new HashMap<>(createSource(name, "5"));
+    source.put("clientId", "nextClient");
+    cluster.applyChange(Map.of(name + ".in", createIngestor(source)));
+    int logLength = broker.readLog().length();
+    broker.start();
+    waitUntil(() ->
+        assertThat(broker.readLog().substring(logLength))
+            .contains(name + " disconnected", "nextClient 1 " + name));
+    broker.publishMessages(name, List.of(ExternalServer.encodeReading(MESSAGE_COUNT)));
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).contains((long) MESSAGE_COUNT));
+
+    cluster.applyChange(createNodes("successor", createSource(name, "5")));
+
+    // The reading 0 is a repetition of what the removed source has appended.
+    broker.publishMessages(
+        name, IntStream.of(0, MESSAGE_COUNT + 1).mapToObj(ExternalServer::encodeReading).toList());
+    waitUntil(() -> assertThat(sink.getValues("successor", "number")).contains(MESSAGE_COUNT + 1L));
+    assertThat(sink.getValues("successor", "number"))
+        .containsExactly((long) MESSAGE_COUNT, MESSAGE_COUNT + 1L);
+  }
+
+  @Test
   void reportsTheCauseUntilAnOperatorAbandonsTheSource() throws Exception {
     String name = "abandoned";
     appendMessagesAndKillBroker(name, "5");
