@@ -10,6 +10,6 @@
 
 **Test.** `StoredFormatTest.continuesThePipelinesThatASwapHasStopped`, whose archive has three further histories. Without the fix each delivers 22 of 66 for each key.
 
-**Cost.** None. One history still has a [delay](open-sorts10-3-sort-awaits-a-removed-relay.md).
+**Cost.** None. One history had a [further delay](sorts10-3-sort-awaits-a-removed-relay.md).
 
 **Why no generator reached it.** Only release 0.4.0 omits that barrier, and the simulator runs the current one.

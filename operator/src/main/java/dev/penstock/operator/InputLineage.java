@@ -11,8 +11,8 @@ public interface InputLineage {
   InputLineage NONE = (_, _) -> null;
 
   /**
-   * Returns the change, possibly a future one, that gives the node another partition count. A
-   * replay stores none, and neither did release 0.4.0.
+   * Returns the change, possibly a future one, that gives the node another partition count, or that
+   * has removed its keyed relay. A replay stores none, and neither did release 0.4.0.
    */
   @Nullable SourceChange findRepartitioning(long nodeKey, boolean isRekeyed);
 

@@ -74,6 +74,7 @@ final class InputWatermark {
   private Map<Long, Long> nextKeys = Map.of();
   private boolean importsState;
   private boolean hasClockSkew;
+  private boolean readsOnlyIngestors;
   private long oldestPendingNanos;
   private long oldestLaggingRevision;
   private long lastConnectedNanos;
@@ -133,9 +134,9 @@ final class InputWatermark {
         : Math.min(oldestPendingNanos, input.ingestTimeNanos());
   }
 
-  /** Returns {@link Junction.StateContext#lineage}. */
+  /** Returns {@link Junction.StateContext#lineage}, after {@link #getOldestPendingNanos}. */
   InputLineage getLineage() {
-    return new SliceLineage(nextKeys, log.getItem());
+    return new SliceLineage(nextKeys, log.getItem(), readsOnlyIngestors);
   }
 
   /** Returns {@link Junction.StateContext#availability} for the entry {@code input}. */
@@ -406,6 +407,10 @@ final class InputWatermark {
       skew.clearTimes();
     }
     hasClockSkew = false;
+    readsOnlyIngestors =
+        inputPartitionIds.stream()
+            .map(state::getStream)
+            .allMatch(stream -> stream.barrierRevision() > 0 && stream.hasClock());
     requestClocks(inputPartitionIds);
 
     waitingMarks.keySet().retainAll(inputPartitionIds);

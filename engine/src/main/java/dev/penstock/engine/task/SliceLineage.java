@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nextKeys for each former key of such a stream, the key that the node had next
  * @param log the junction's own
+ * @param readsOnlyIngestors whether every unfinished input is the stream of an ingestor
  */
-record SliceLineage(Map<Long, Long> nextKeys, SliceItem.Log log) implements InputLineage {
+record SliceLineage(Map<Long, Long> nextKeys, SliceItem.Log log, boolean readsOnlyIngestors)
+    implements InputLineage {
   /** Returns the {@code nextKeys} of {@code flows}. */
   static Map<Long, Long> mapNextKeys(Collection<SliceItem.Flow> flows) {
     Map<Long, Long> nextKeys = new HashMap<>();
@@ -33,6 +35,11 @@ record SliceLineage(Map<Long, Long> nextKeys, SliceItem.Log log) implements Inpu
 
   @Override
   public @Nullable SourceChange findRepartitioning(long nodeKey, boolean isRekeyed) {
+    if (isRekeyed && readsOnlyIngestors) {
+      // A barrier of release 0.4.0 has removed the keyed relay, and named no successor.
+      return new SourceChange(
+          new SourceNode(nodeKey, 1, true), false, List.of(createNode(nodeKey)));
+    }
     if (isRekeyed) {
       return log.rekeyedRepartitionings().stream()
           .filter(change -> change.source().nodeKey() == nodeKey)

@@ -1,6 +1,5 @@
 package dev.penstock.testing.process;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.process.StoredCluster.EMITTER_INPUTS;
 import static dev.penstock.testing.process.StoredCluster.KEYS;
 import static dev.penstock.testing.process.StoredCluster.READING_COUNT;
@@ -229,21 +228,8 @@ final class StoredFormatTest {
       for (JsonNode request : expected.path("requests")) {
         api.post(request.path("path").asString(), request.path("body"));
       }
-      expected
-          .path("sums")
-          .forEachEntry((path, sums) -> {
-            if (!path.equals("removed-relay")) {
-              assertSums(sink, path, sums);
-            }
-          });
+      expected.path("sums").forEachEntry((path, sums) -> assertSums(sink, path, sums));
       waitUntilChangesRetire();
-      waitUntil(
-          "removed-relay has the batches before its last change",
-          () -> sumAmounts(sink, "removed-relay", "a") >= 2 * HELD_BATCH_MINUTES);
-      expectFailure(
-          "sorts10-3",
-          () ->
-              assertThat(sumAmounts(sink, "removed-relay", "a")).isEqualTo(3 * HELD_BATCH_MINUTES));
     }
   }
 
