@@ -16,9 +16,10 @@ Seeds shift between commits, so each reproduces only at its own. No checker was 
 | `7b2dcad1`, `shards`, 5100084 | A sorted record of revision 10 reaches the new sink after a reprocess from revision 11 | Change 11 connected another ingestor, so it opened a range and left this ingestor at revision 10. The range of revision 10 had retired 2 s before the reprocess. A sorted record belongs to the range in which it reached the `sort`. `ReprocessChecker` now allows that until the next barrier of the record's own ingestor. |
 | `0118ca51`, `sharedKeys`, 5190178 | A complete window behind another takes its id from the higher of two partitions | `idleTimeout` had split an upstream window: 5 records for 4 intervals. The id is that of the first part, as documented. `SharedKeyChecker` expected that only in a partial window, and now also where `recordCount` proves a split. |
 
-## Two more, not traced
+## Not traced
 
 | Commit, run, seed | Check |
 | --- | --- |
 | `50c5e9dc`, `streams`, 5542755 | A sorted record follows a newer one. Its history was not read. |
+| `5e22330a`, `rollingStreams`, 9100069 | A sorted record follows a newer one, after a change removes a junction behind three parallel sorts and one of the sink's two emitters. The sink has paths through and around each sort, so `allowReorder` has set P8 aside. The checker also requires a drain or a move of keys. It was not changed. |
 | `899f9f06`, `streams`, 5684615 | P5, without a fault: split windows of revision 1 hold records of revision 2, after a change that only reorders the inputs of a junction between two windows. |

@@ -10,6 +10,6 @@
 
 **Tests.** In `SortedOrderTest`: `movesAnIdleIngestorBetweenSortsThatHoldOtherRecords`, `sortsTheFirstRecordOfAnIngestorThatRacesWithItsMove`, `refusesToMoveARenamedIngestorWhoseFormerRecordsAreHeld`, `drainsASortOnceItsIngestorHasBeenIdleForMaxHoldTime` and `drainsASortThatTheChangeResetsExplicitly`. The tests of refusals now send a record first. `refusesToReturnAnIngestorToItsFormerSort` again checks that the return is accepted after the retirement.
 
-**Cost.** One more round trip for such a change, and two fields in a preparation. The deferral is not stored: it ends after 10 s or with the leader, and a new primary has it once the leader has asked again. A first record in such a gap before the barrier can precede older later ones.
+**Cost.** One more round trip for such a change, and two fields in a preparation. The deferral was [stored later](seeds-1b-deferral-ends-before-the-barrier.md).
 
 **Why no generator reached it.** `SortRules.mayNeedAllowReorder` predicted refusals from the graph alone, as the planner did.

@@ -168,7 +168,8 @@ final class StalledBacklogTest {
             "", view, EndedIdPeriods.compareFlows(state.getGraph(), plan.transition(), revision));
     CommandApplier.applyCommand(
         state,
-        new Command.CommitChange(Map.of(), change, plan.delta(), assignments, false, true, true));
+        new Command.CommitChange(
+            Map.of(), change, plan.delta(), assignments, false, true, true, Map.of()));
     CommandApplier.applyCommand(
         state, new Command.RecordProgress(Map.of(revision, 1L), List.of(), List.of(), List.of()));
   }

@@ -46,6 +46,8 @@ public sealed interface SliceItem {
    * @param unrelatedHolders those of a {@code window} or {@code sort} in the current graph
    * @param rekeyedRepartitionings those of the ingestors that reach such a step through a keyed
    *     relay
+   * @param deferralRevision a committed change that relies on the partition having no record before
+   *     its barrier, or 0
    */
   record Log(
       LogAssignment assignment,
@@ -63,7 +65,8 @@ public sealed interface SliceItem {
       List<RestoreGap> restoreGaps,
       boolean hasRestoredSource,
       UnrelatedHolders unrelatedHolders,
-      List<SourceChange> rekeyedRepartitionings)
+      List<SourceChange> rekeyedRepartitionings,
+      long deferralRevision)
       implements SliceItem {
     public Log withAssignment(LogAssignment newAssignment) {
       return new Log(
@@ -82,7 +85,8 @@ public sealed interface SliceItem {
           restoreGaps,
           hasRestoredSource,
           unrelatedHolders,
-          rekeyedRepartitionings);
+          rekeyedRepartitionings,
+          deferralRevision);
     }
 
     public static String createKey(long logId) {

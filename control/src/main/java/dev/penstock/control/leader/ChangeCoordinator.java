@@ -372,7 +372,8 @@ final class ChangeCoordinator {
             attempt.preparation.getAssignments(),
             attempt.request.operations().contains(new Operation.RedirectBacklog()),
             true,
-            true);
+            true,
+            attempt.idleCheck == null ? Map.of() : attempt.idleCheck.getConfirmedGenerations());
     context.proposer.proposeCommand(
         plan.sourceEdits().isEmpty()
             ? commit
@@ -385,6 +386,12 @@ final class ChangeCoordinator {
               change != null
                   && change.view().committedNanos() == view.committedNanos()
                   && change.view().revision() == view.revision());
+          IdleChecks.Check idleCheck = attempt.idleCheck;
+          if (change == null && idleCheck != null) {
+            // A proposal with an unknown outcome can still commit.
+            attempt.idleCheck = null;
+            context.proposer.runAfterProposals(idleCheck::release);
+          }
           finishProposal(attempt);
         },
         failure -> {

@@ -44,6 +44,7 @@ final class DecisionProposer {
   private final LeaderContext context;
   private final NavigableMap<Long, Proposal> proposals = new TreeMap<>();
   private long nextSequence;
+  private long appliedSequence;
   private @Nullable SpeculativeState speculation;
 
   /** The first decision of {@link #speculation}. */
@@ -52,6 +53,7 @@ final class DecisionProposer {
   DecisionProposer(LeaderContext context) {
     this.context = context;
     nextSequence = context.generateId();
+    appliedSequence = nextSequence - 1;
   }
 
   /** A command that throws has no effect, and {@code onFailure} runs instead of {@code onDone}. */
@@ -85,6 +87,21 @@ final class DecisionProposer {
             () -> context.schedule(UNKNOWN_OUTCOME_DELAY_NANOS, () -> abandonProposal(sequence)));
   }
 
+  /** Runs {@code action} once every proposal so far is applied or lost, unless the term ends. */
+  void runAfterProposals(Runnable action) {
+    runAfterSequence(nextSequence - 1, action);
+  }
+
+  private void runAfterSequence(long sequence, Runnable action) {
+    if (appliedSequence >= sequence) {
+      action.run();
+      return;
+    }
+    // Only a later proposal shows that one is lost. This one has no effect.
+    Runnable retry = () -> runAfterSequence(sequence, action);
+    proposeCommand(new Command.ReleaseState(List.of()), List.of(), retry, _ -> retry.run());
+  }
+
   /**
    * Returns the unapplied decision that was proposed as {@code command}, or null. Decoding that of
    * a wide change would take a second copy of its flows.
@@ -99,6 +116,7 @@ final class DecisionProposer {
 
   /** Applies a committed proposal, passes its changes to {@code listener}, and completes it. */
   void applyProposal(long sequence, Consumer<StateDelta> listener) {
+    appliedSequence = sequence;
     // Proposals commit in order, so the earlier ones are lost.
     List<Proposal> finished = List.copyOf(proposals.headMap(sequence, true).values());
     proposals.headMap(sequence, true).clear();

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,13 +19,18 @@ import java.util.function.Consumer;
  * Conflict} does not apply then.
  */
 final class IdleChecks {
-  /** One check. Its partitions append no record before their barrier or {@link #release}. */
+  /**
+   * One check. Its partitions append no record before their barrier or {@link #release}. From the
+   * commit on, {@link SliceItem.Log#deferralRevision} tells every primary the same.
+   */
   final class Check {
     private final Conflict conflict;
     private final long minBarrierRevision;
     private final Consumer<Boolean> onResult;
     private final Map<String, SliceItem.Preparation> itemsByServer = new TreeMap<>();
     private final Set<Long> awaitedIds = new HashSet<>();
+    private Map<Long, Long> generationsByPartitionId = Map.of();
+    private Map<Long, Long> confirmedGenerations = Map.of();
 
     private Check(Conflict conflict, long minBarrierRevision, Consumer<Boolean> onResult) {
       this.conflict = conflict;
@@ -36,6 +42,11 @@ final class IdleChecks {
       return awaitedIds.isEmpty();
     }
 
+    /** Returns the partitions' generations at the time when the check last passed. */
+    Map<Long, Long> getConfirmedGenerations() {
+      return confirmedGenerations;
+    }
+
     void release() {
       checks.remove(this);
       List.copyOf(itemsByServer.keySet()).forEach(this::withdrawRequest);
@@ -43,6 +54,8 @@ final class IdleChecks {
 
     private void updateRequests() {
       Map<String, Map<Long, Long>> durationsByServer = new TreeMap<>();
+      Map<Long, Long> previous = generationsByPartitionId;
+      generationsByPartitionId = new TreeMap<>();
       conflict
           .idleNanosByIngestorKey()
           .forEach((key, idleNanos) -> {
@@ -50,11 +63,15 @@ final class IdleChecks {
               durationsByServer
                   .computeIfAbsent(partition.primary(), _ -> new TreeMap<>())
                   .put(partition.id(), idleNanos);
+              generationsByPartitionId.put(partition.id(), partition.generation());
             }
           });
       new TreeMap<>(itemsByServer)
           .forEach((server, item) -> {
-            if (!item.idleNanosByPartitionId().equals(durationsByServer.get(server))) {
+            if (!item.idleNanosByPartitionId().equals(durationsByServer.get(server))
+                || item.idleNanosByPartitionId().keySet().stream()
+                    .anyMatch(id ->
+                        !Objects.equals(previous.get(id), generationsByPartitionId.get(id)))) {
               withdrawRequest(server);
             }
           });
@@ -118,6 +135,7 @@ final class IdleChecks {
     if (!report.errors().isEmpty()) {
       check.onResult.accept(false);
     } else if (check.awaitedIds.remove(report.preparationId()) && check.hasPassed()) {
+      check.confirmedGenerations = check.generationsByPartitionId;
       check.onResult.accept(true);
     }
   }

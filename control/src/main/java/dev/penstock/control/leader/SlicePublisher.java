@@ -239,6 +239,9 @@ final class SlicePublisher {
   private void invalidateChange(long revision) {
     invalidateKey(new SliceKey.Change(revision));
     PendingRecord change = state.findPendingChange(revision);
+    if (change != null) {
+      change.idleKeys().forEach(this::invalidateNode);
+    }
     for (Barrier barrier : change == null ? List.<Barrier>of() : change.listStreamBarriers()) {
       staleIngestorKeys.add(barrier.ingestorKey());
       for (long nodeKey : barrier.sharingNodeKeys()) {

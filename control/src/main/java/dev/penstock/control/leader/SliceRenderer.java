@@ -297,7 +297,8 @@ final class SliceRenderer {
           List.of(),
           false,
           UnrelatedHolders.NONE,
-          List.of());
+          List.of(),
+          0);
     }
 
     return new SliceItem.Log(
@@ -320,7 +321,13 @@ final class SliceRenderer {
         state.getRestoreGaps(),
         state.hasRestoredSource(node.definition()),
         eventTimes.findUnrelatedHolders(state.getGraph(), node.definition().nodeId()),
-        SourceChanges.listRekeyedRepartitionings(state.getGraph(), node.definition().nodeId()));
+        SourceChanges.listRekeyedRepartitionings(state.getGraph(), node.definition().nodeId()),
+        getDeferralRevision(node));
+  }
+
+  private long getDeferralRevision(NodeRecord node) {
+    PendingRecord change = state.findPendingChange(state.getPendingRevision(node.getKey()));
+    return change != null && change.idleKeys().contains(node.getKey()) ? change.revision() : 0;
   }
 
   private long getActiveRevision(NodeRecord ingestor) {

@@ -46,6 +46,8 @@ public sealed interface Command {
    *     its sink settings to removed emitters with its id and destination, and whether the order of
    *     a redirect is checked. False in a logged command of feature level 1
    * @param redirectBacklog whether the emitters that the change moves take their backlogs along
+   * @param idleGenerationsByPartitionId the partitions that must stay idle until their barriers,
+   *     each with the generation whose primary has confirmed that. Another one prevents the commit
    */
   record CommitChange(
       Map<Long, Long> activeNanosByRevision,
@@ -54,7 +56,8 @@ public sealed interface Command {
       List<Assignment> assignments,
       boolean redirectBacklog,
       boolean keepsReceipts,
-      boolean sharesSettings)
+      boolean sharesSettings,
+      Map<Long, Long> idleGenerationsByPartitionId)
       implements Command {}
 
   /** A commit that also changes which subscriptions the ingestors read. */

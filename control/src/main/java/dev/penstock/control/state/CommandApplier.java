@@ -3,10 +3,12 @@ package dev.penstock.control.state;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.AuditRecord;
 import dev.penstock.control.api.TrustPolicy;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.protocol.Release;
 import dev.penstock.slice.SliceItem;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -39,10 +41,9 @@ public final class CommandApplier {
     switch (command) {
       case Command.RegisterServer registration -> applier.registerServer(registration);
       case Command.Reassign reassignment -> applier.applyReassignment(reassignment);
-      case Command.CommitChange commit ->
-          applier.revisions.commitChange(commit, List.of(), plannedEdits);
+      case Command.CommitChange commit -> applier.commitChange(commit, List.of(), plannedEdits);
       case Command.CommitSourceChange change ->
-          applier.revisions.commitChange(change.commit(), change.edits(), plannedEdits);
+          applier.commitChange(change.commit(), change.edits(), plannedEdits);
       case Command.ReleaseSource release -> applier.revisions.releaseSource(release.source());
       case Command.ReleaseParents(List<Long> keys) ->
           keys.forEach(key -> applier.revisions.releaseNode(key, true));
@@ -70,6 +71,30 @@ public final class CommandApplier {
     // A change that was prepared before a restore began makes that restore fail.
     if (state.getRestoreId() != 0 && state.history.getRevision() > 0) {
       state.setRestoreId(0);
+    }
+  }
+
+  /** Commits a change if the partitions that must be idle still are, and keeps them so. */
+  private void commitChange(
+      Command.CommitChange commit, List<SourceEdit> sourceEdits, List<PlannedEdit> plannedEdits) {
+    Map<Long, Long> generations = commit.idleGenerationsByPartitionId();
+    for (Map.Entry<Long, Long> idle : generations.entrySet()) {
+      Assignment partition = state.assignments.find(idle.getKey());
+      if (partition == null || partition.generation() != idle.getValue()) {
+        return;
+      }
+    }
+    long revision = state.history.getRevision() + 1;
+    revisions.commitChange(commit, sourceEdits, plannedEdits);
+    PendingRecord change = state.findPendingChange(revision);
+    if (change != null && !generations.isEmpty()) {
+      state.addPendingChange(
+          change.withIdleKeys(
+              generations.keySet().stream()
+                  .map(FlowNode::getNodeKey)
+                  .distinct()
+                  .sorted()
+                  .toList()));
     }
   }
 

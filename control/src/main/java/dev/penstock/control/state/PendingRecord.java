@@ -15,9 +15,26 @@ import java.util.stream.Stream;
  * @param barriers those of the ingestors
  * @param participantKeys the ingestors in scope that existed before the change
  * @param lockedNodeIds the nodes and ingestors in scope, for which later changes wait
+ * @param idleKeys the ingestors that must append no record before their barriers
  */
 public record PendingRecord(
-    long revision, List<Barrier> barriers, List<Long> participantKeys, List<String> lockedNodeIds) {
+    long revision,
+    List<Barrier> barriers,
+    List<Long> participantKeys,
+    List<String> lockedNodeIds,
+    List<Long> idleKeys) {
+  public PendingRecord(
+      long revision,
+      List<Barrier> barriers,
+      List<Long> participantKeys,
+      List<String> lockedNodeIds) {
+    this(revision, barriers, participantKeys, lockedNodeIds, List.of());
+  }
+
+  PendingRecord withIdleKeys(List<Long> keys) {
+    return new PendingRecord(revision, barriers, participantKeys, lockedNodeIds, keys);
+  }
+
   /** Returns the number of flow changes in {@code barriers}, with each copy of a junction's. */
   public long countFlows() {
     return barriers.stream()
@@ -51,7 +68,7 @@ public record PendingRecord(
                                   flow.signature())))
                   .toList()));
     }
-    return new PendingRecord(revision, replaced, participantKeys, lockedNodeIds);
+    return new PendingRecord(revision, replaced, participantKeys, lockedNodeIds, idleKeys);
   }
 
   private static Stream<Barrier> streamWithNested(Barrier barrier) {

@@ -45,9 +45,6 @@ public final class Partition {
   private static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1500);
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Ends a deferral that no leader ends. A change is prepared within about this time. */
-  private static final Duration DEFERRAL_TIMEOUT = Duration.ofSeconds(10);
-
   private static final String AWAITS_BARRIER = "The partition is waiting for a change";
   private static final String AWAITS_COMMIT =
       "The partition is waiting for a majority of its replicas";
@@ -268,24 +265,24 @@ public final class Partition {
 
   /**
    * Appends no record before a barrier of at least {@code revision}, and returns the action that
-   * cancels this.
+   * cancels this. It has no timeout, because only a leader knows whether the change has committed.
    */
   public Runnable deferRecords(long preparationId, long revision) {
     Deferral deferral = new Deferral(preparationId, revision);
     deferrals.add(deferral);
-    Runnable cancel =
-        () -> {
+    // The update that removes the preparation can also have the committed change.
+    return () ->
+        loop.execute(() -> {
           if (deferrals.remove(deferral)) {
             retryRequests(requestsAwaitingBarrier);
           }
-        };
-    loop.schedule(DEFERRAL_TIMEOUT.toNanos(), cancel);
-    return cancel;
+        });
   }
 
   private boolean defersRecords() {
-    return !deferrals.isEmpty()
-        && deferrals.stream().anyMatch(deferral -> deferral.revision > getRevision());
+    return log.getItem().deferralRevision() > getRevision()
+        || (!deferrals.isEmpty()
+            && deferrals.stream().anyMatch(deferral -> deferral.revision > getRevision()));
   }
 
   /** Sets what runs after each barrier has been appended. */

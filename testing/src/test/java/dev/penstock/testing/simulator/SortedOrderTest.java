@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
+import dev.penstock.core.data.Batch;
+import dev.penstock.engine.api.Partitions.AppendRequest;
+import dev.penstock.engine.api.Partitions.AppendResult;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
 import java.util.Collections;
@@ -302,6 +305,42 @@ final class SortedOrderTest {
 
     assertThat(awaitSeconds()).as("delay=%s", delay).containsExactly(3L, 5L);
     return view.join().refusal() != null;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"majority, 2", "leader, 4", "primary, 4"})
+  void sortsTheFirstRecordOfAnIngestorWhoseMoveMeetsAFault(String fault, int stepMillis) {
+    for (int delayMillis = 4; delayMillis <= 20; delayMillis += stepMillis) {
+      new SortedOrderTest().checkMoveWithFault(fault, Duration.ofMillis(delayMillis));
+    }
+  }
+
+  private void checkMoveWithFault(String fault, Duration delay) {
+    createTwoSorts();
+    long partitionId = cluster.getNode("p.border").nodeKey();
+    ChangeRequest request = createRequest(false, createBorderMove());
+    CompletableFuture<ChangeView> view = new CompletableFuture<>();
+    cluster.members.call(member -> member.control().submitChange(request), view::complete);
+    cluster.simulation.runFor(delay);
+    List<String> servers =
+        switch (fault) {
+          case "leader" -> List.of(cluster.simulation.getLeaderName());
+          case "majority" -> List.of("control-1", "control-2", "control-3");
+          default -> List.of("data-1");
+        };
+    servers.forEach(name -> cluster.simulation.getServer(name).pause());
+    CompletableFuture<AppendResult> receipt = new CompletableFuture<>();
+    Batch batch =
+        Batch.fromRows(ScriptedCluster.SCHEMA, List.of(List.of("k", TimeUnit.SECONDS.toNanos(5))));
+    cluster.members.appendUntilAccepted(
+        new AppendRequest(partitionId, "first", 0, -1, 0, batch), receipt::complete);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    servers.forEach(name -> cluster.simulation.getServer(name).resume());
+    cluster.simulation.runUntil(() -> view.isDone() && receipt.isDone(), Duration.ofSeconds(20));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+    cluster.appendTimes("p.border", 3);
+
+    assertThat(awaitSeconds().stream().distinct()).as("delay=%s", delay).containsExactly(3L, 5L);
   }
 
   @Test
