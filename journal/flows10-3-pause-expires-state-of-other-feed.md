@@ -8,9 +8,13 @@ An independent test of the flow fixes paused one feed of a `sort` for longer tha
 
 **Test.** `PausedInputTest.keepsTheStateOfKeysWhoseRowsASortHoldsDuringAPause`. No test covers `deduplicate`.
 
-**Still open.** In the sort's own junction, the paused feed's backlog evicts the entries if the pause exceeds the expiry by about 10 s (`evictsNoStateOfKeysWhoseRowsItsOwnSortHolds`, an expected failure).
-Limiting eviction by the earliest due key was examined and not built: a lane that waits for memory may not sweep, and would then stop the eviction that it waits for. `resample` still uses the batch's time.
+**The rest.** In the sort's own junction, the paused feed's backlog evicted the entries if the pause exceeded the expiry by about 10 s. `resample` and `window` still used the batch's time.
 
-**Cost.** None measured.
+**Rule.** A held row has the time at which it would have left without a lag. Every step reads state at that time (`StateDeclaration.getReadNanos`), and nothing is evicted
+beyond the earliest such time of a row that is still to come (`getOldestReadNanos`). A lane that waits for memory sweeps its due keys, so it does not stop the eviction that it waits for.
+
+**Tests.** The same test with a pause of 40 s, and `keepsTheReadsOfAResampleWhileASortHoldsItsRows`. With `resample` in a junction of its own, that test passed before the fix too.
+
+**Cost.** Eviction waits for overdue rows.
 
 **Why no generator reached it.** No simulated pause of a sort's input outlasts the expiry of a later step.

@@ -8,13 +8,20 @@ package dev.penstock.core.data;
  * @param ends the {@code windowEnd} of those windows, and the times of those sorted records
  * @param oldestArrivalNanos a lower bound of the ingest times at which those sorted records reached
  *     their {@code sort}, or 0 if there is none
+ * @param clockStepEndNanos the end of the latest forward step of a clock upstream, or 0. While the
+ *     stream's time is before it, a row's ingest time can include a step that the stream lacks
  */
-public record HeldTimes(TimeRanges spans, TimeRanges ends, long oldestArrivalNanos) {
+public record HeldTimes(
+    TimeRanges spans, TimeRanges ends, long oldestArrivalNanos, long clockStepEndNanos) {
   public static final HeldTimes NONE = new HeldTimes(TimeRanges.NONE, TimeRanges.NONE);
   public static final HeldTimes UNKNOWN = new HeldTimes(TimeRanges.ALL, TimeRanges.ALL, 1);
 
   public HeldTimes(TimeRanges spans, TimeRanges ends) {
     this(spans, ends, 0);
+  }
+
+  public HeldTimes(TimeRanges spans, TimeRanges ends, long oldestArrivalNanos) {
+    this(spans, ends, oldestArrivalNanos, 0);
   }
 
   public boolean isEmpty() {
@@ -24,8 +31,20 @@ public record HeldTimes(TimeRanges spans, TimeRanges ends, long oldestArrivalNan
   public HeldTimes addAll(HeldTimes other) {
     return other.isEmpty()
         ? this
-        : new HeldTimes(spans.addAll(other.spans), ends.addAll(other.ends), oldestArrivalNanos)
-            .addArrival(other.oldestArrivalNanos);
+        : new HeldTimes(
+                spans.addAll(other.spans),
+                ends.addAll(other.ends),
+                oldestArrivalNanos,
+                clockStepEndNanos)
+            .addArrival(other.oldestArrivalNanos)
+            .addClockStep(other.clockStepEndNanos);
+  }
+
+  /** Raises {@link #clockStepEndNanos} to {@code endNanos}, unless no row is held. */
+  public HeldTimes addClockStep(long endNanos) {
+    return isEmpty() || endNanos <= clockStepEndNanos
+        ? this
+        : new HeldTimes(spans, ends, oldestArrivalNanos, endNanos);
   }
 
   /** Returns whether it has a sorted record that arrived at or before {@code ingestTimeNanos}. */
@@ -37,6 +56,6 @@ public record HeldTimes(TimeRanges spans, TimeRanges ends, long oldestArrivalNan
   public HeldTimes addArrival(long arrivalNanos) {
     return arrivalNanos == 0 || hasArrivalUntil(arrivalNanos)
         ? this
-        : new HeldTimes(spans, ends, arrivalNanos);
+        : new HeldTimes(spans, ends, arrivalNanos, clockStepEndNanos);
   }
 }

@@ -81,13 +81,14 @@ final class WindowSweeper {
 
   /**
    * Sweeps at the time of {@code next}, at which its partition waits. Only that releases the memory
-   * of its keys, which a lagging ingestor needs to catch up.
+   * of its keys, which a lagging ingestor needs to catch up, and lets eviction pass a due key.
    */
   void sweepWhileWaiting(Program program, StreamHeader next, Runnable wakeLanes) {
     long partitionId = next.origin().partitionId();
     long nowNanos = loop.getMonotonicNanos();
     if (!awaitsState(program)
-        && services.watermark().hasOtherIngestors(next.origin())
+        && (services.watermark().hasOtherIngestors(next.origin())
+            || services.state().getEarliestDueNanos() < next.origin().ingestTimeNanos())
         && nowNanos >= nextSweepTimes.getOrDefault(partitionId, Long.MIN_VALUE)) {
       JunctionRunner.Call call =
           createCall(

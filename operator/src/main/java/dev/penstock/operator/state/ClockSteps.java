@@ -55,6 +55,11 @@ public record ClockSteps(List<Step> steps) {
     return steps.isEmpty();
   }
 
+  /** Returns the ingest time at which the latest step ends, or 0. */
+  public long getLatestEndNanos() {
+    return steps.stream().mapToLong(Step::endNanos).max().orElse(0);
+  }
+
   /** Idempotent. */
   public ClockSteps addEntry(Origin input) {
     return addAll(

@@ -17,6 +17,7 @@ import dev.penstock.operator.step.IntervalCalculator.Interval;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link ResampleStep}. Each key's entry is decoded and encoded once. */
@@ -30,7 +31,7 @@ final class ResampleBatch {
   private final Records input;
   private final Attempt attempt;
   private final long nowNanos;
-  private final long expiredUntilNanos;
+  private final LongUnaryOperator expiry;
   private final KeyIndex keys;
   private final StateTable table;
   private final TableLookup lookup;
@@ -44,9 +45,7 @@ final class ResampleBatch {
     this.input = input;
     this.attempt = attempt;
     nowNanos = input.getLatestIngestTimeNanos();
-    expiredUntilNanos =
-        step.declaration()
-            .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
+    expiry = step.declaration().readExpiry(attempt.getState(), input.origin().revision());
     keys = new KeyIndex(input.keys(), input.getRowCount());
     table = step.declaration().openTable(attempt.getState());
     lookup = new TableLookup(table, keys, BatchLimit::checkLoadedBytes);
@@ -60,7 +59,7 @@ final class ResampleBatch {
     for (int row = 0; row < input.getRowCount() && attempt.getErrors().isEmpty(); row++) {
       int group = keys.getGroup(row);
       if (keys.getFirstRow(group) == row) {
-        entries[group] = loadEntry(lookup.getAddress(group));
+        entries[group] = loadEntry(lookup.getAddress(group), row);
       }
       int outputStart = calculator.intervals.size();
       String error = addRow(entries[group], row);
@@ -73,8 +72,12 @@ final class ResampleBatch {
     return buildRows();
   }
 
-  private KeyReads loadEntry(int address) {
-    if (address == StateTable.ABSENT || table.getTimeNanos(address) <= expiredUntilNanos) {
+  private long getExpiredUntilNanos(int row) {
+    return expiry.applyAsLong(StateDeclaration.getReadNanos(input, row));
+  }
+
+  private KeyReads loadEntry(int address, int row) {
+    if (address == StateTable.ABSENT || table.getTimeNanos(address) <= getExpiredUntilNanos(row)) {
       return new KeyReads(step.intervalNanos(), new KeyArchive());
     }
     return KeyReads.readEntry(new ByteReader(table.readValue(address), 0), step.intervalNanos());
@@ -109,7 +112,10 @@ final class ResampleBatch {
             read,
             index ->
                 entry.archive.readPage(
-                    openPageTable(), keys.copyKey(keys.getGroup(row)), index, expiredUntilNanos));
+                    openPageTable(),
+                    keys.copyKey(keys.getGroup(row)),
+                    index,
+                    getExpiredUntilNanos(row)));
     if (reads == null) {
       return "the reads around it are older than expireAfter";
     }

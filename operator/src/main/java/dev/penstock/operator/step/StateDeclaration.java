@@ -28,7 +28,15 @@ record StateDeclaration(String name, String layout, long tableId, long expiryNan
     return state.oldestPendingNanos() == 0
         ? 0
         : getStore(state)
-            .advanceEvictionTime(Math.min(origin.ingestTimeNanos(), state.oldestPendingNanos()));
+            .advanceEvictionTime(Math.min(origin.ingestTimeNanos(), getOldestReadNanos(state)));
+  }
+
+  /**
+   * Returns a lower bound on {@link #getReadNanos} of all later rows. A row that the junction's
+   * window or sort emits after a lag has the time at which it was due.
+   */
+  static long getOldestReadNanos(Junction.StateContext state) {
+    return Math.min(state.oldestPendingNanos(), state.store().getEarliestDueNanos());
   }
 
   /**

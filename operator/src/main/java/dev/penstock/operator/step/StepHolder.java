@@ -239,12 +239,15 @@ final class StepHolder implements Holder {
       return UnaryOperator.identity();
     }
     HeldTimes own = getCounts(state).getHeldTimes(isIdle).addAll(emitted);
-    TimeOffset offset = StreamHistory.read(state.store()).getTimeOffset();
+    StreamHistory history = StreamHistory.read(state.store());
+    TimeOffset offset = history.getTimeOffset();
+    long stepEndNanos = history.getClockSteps().getLatestEndNanos();
     return input ->
         own.addAll(
-            timing
-                .getOutputTimes(offset.getEventTimes(input))
-                .addArrival(input.oldestArrivalNanos()));
+                timing
+                    .getOutputTimes(offset.getEventTimes(input))
+                    .addArrival(input.oldestArrivalNanos()))
+            .addClockStep(Math.max(stepEndNanos, input.clockStepEndNanos()));
   }
 
   private static int countLateRows(Records emitted) {

@@ -122,7 +122,7 @@ final class StepJunction implements Junction {
   public boolean evictExpired(StateContext state) {
     long evictedCount = 0;
     for (StateDeclaration declaration : declarations) {
-      evictedCount += declaration.evictEntries(state, state.oldestPendingNanos());
+      evictedCount += declaration.evictEntries(state, StateDeclaration.getOldestReadNanos(state));
     }
     return evictedCount > 0;
   }

@@ -14,6 +14,7 @@ import dev.penstock.operator.state.TableLookup;
 import dev.penstock.operator.state.TimeOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a {@link WindowStep}. Each key's entry is decoded and encoded once. */
@@ -31,7 +32,7 @@ final class WindowBatch {
   private final Attempt attempt;
   private final StreamHistory history;
   private final long nowNanos;
-  private final long expiredUntilNanos;
+  private final LongUnaryOperator expiry;
   private final boolean isRekeyed;
   private final long arrivalRevision;
 
@@ -74,9 +75,7 @@ final class WindowBatch {
     nowNanos =
         Math.max(
             input.getLatestIngestTimeNanos(), isRekeyed ? input.origin().ingestTimeNanos() + 1 : 0);
-    expiredUntilNanos =
-        step.declaration()
-            .getExpiredUntilNanos(attempt.getState(), input.origin().revision(), nowNanos);
+    expiry = step.declaration().readExpiry(attempt.getState(), input.origin().revision());
     AllocationBudget.chargeBytes(input.getSizeBytes());
     times = new Vector(input.batch().columns().get(step.timeIndex()), rowCount);
     timeOffset = computeTimeOffset();
@@ -147,10 +146,10 @@ final class WindowBatch {
     RetainedWindows.prepareEntry(entry, step);
     emitWindows(entry, closer.removeOldParts(entry), row);
     if (!precedesSplit) {
-      long untilNanos = Math.min(closer.progressNanos, getRowNanos(row));
+      long untilNanos = Math.min(closer.timeoutLimitNanos, getRowNanos(row));
       emitWindows(entry, closer.removeDueWindows(entry, lastNanos, untilNanos), row);
     }
-    if (lastNanos <= expiredUntilNanos && entry.windows.isEmpty()) {
+    if (lastNanos <= getExpiredUntilNanos(row) && entry.windows.isEmpty()) {
       attempt.deferWrite(entry::deleteLoadedPages);
       entry = new KeyWindows();
       RetainedWindows.prepareEntry(entry, step);
@@ -387,7 +386,7 @@ final class WindowBatch {
             step.declaration().openHistoryTable(attempt.getState()),
             keys.copyKey(keys.getGroup(row)),
             index,
-            expiredUntilNanos);
+            getExpiredUntilNanos(row));
     if (page == null) {
       return null;
     }
@@ -495,6 +494,10 @@ final class WindowBatch {
   /** After a lag upstream, the rows of one batch can span a long ingest time. */
   private long getRowNanos(int row) {
     return Math.max(input.origin().ingestTimeNanos(), input.getIngestTimeNanos(row));
+  }
+
+  private long getExpiredUntilNanos(int row) {
+    return expiry.applyAsLong(StateDeclaration.getReadNanos(input, row));
   }
 
   private void storeEntries() {

@@ -69,6 +69,12 @@ final class WindowCloser {
   final long progressNanos;
 
   /**
+   * The time up to which a row of the entry can show that a timeout has passed. That is the entry's
+   * own while a row can include a clock step that its stream has not marked.
+   */
+  final long timeoutLimitNanos;
+
+  /**
    * Creates the closer for an entry at {@code origin}.
    *
    * @param isRekeyed whether the entry's rows can be ahead of other rows of their keys
@@ -91,6 +97,11 @@ final class WindowCloser {
     this.nowNanos = nowNanos;
     progressNanos =
         Math.min(isRekeyed ? origin.ingestTimeNanos() : nowNanos, state.otherIngestorsNanos());
+    timeoutLimitNanos =
+        state.heldInputs().stream()
+                .anyMatch(input -> input.times().clockStepEndNanos() > origin.ingestTimeNanos())
+            ? Math.min(progressNanos, origin.ingestTimeNanos())
+            : progressNanos;
     clockSteps = history.getClockSteps().observeProgress(progressNanos);
     clock = new TimeoutClock(step.timing(), state, clockSteps);
     waits = new WaitReporter(step.timing(), state, succession, nowNanos, progressNanos);
@@ -166,8 +177,9 @@ final class WindowCloser {
   }
 
   /**
-   * Makes a new window due if a source has passed it. One that is ahead of this partition may have
-   * done so only with its latest record. If that source is gone, a later due window shows it.
+   * Makes a new window due if a source has passed it, at the earliest time by which that had
+   * certainly happened. A source can be ahead of this partition by a whole pause. Its latest record
+   * bounds that time, and so do a later due window and the held record that has passed this one.
    */
   void markIfDue(OpenWindow window, KeyWindows entry) {
     KeyProgress progress = entry.progress;
@@ -180,12 +192,17 @@ final class WindowCloser {
         passedNanos = Math.min(passedNanos, source.lastNanos);
       }
     }
+    if (passedNanos != Long.MAX_VALUE && step.timing().isSort()) {
+      int index = entry.countWindowsUntil(window.startNanos + step.timing().latenessNanos());
+      if (index < entry.windows.size() && !entry.windows.get(index).isReleased) {
+        passedNanos = Math.min(passedNanos, entry.windows.get(index).arrivalNanos);
+      }
+    }
     int nextIndex = entry.countWindowsUntil(window.startNanos);
-    if (passedNanos == Long.MAX_VALUE
-        && nextIndex < entry.windows.size()
+    if (nextIndex < entry.windows.size()
         && entry.windows.get(nextIndex).dueNanos != 0
         && entry.windows.get(nextIndex).endNanos >= window.endNanos) {
-      passedNanos = entry.windows.get(nextIndex).dueNanos;
+      passedNanos = Math.min(passedNanos, entry.windows.get(nextIndex).dueNanos);
     }
     if (passedNanos != Long.MAX_VALUE) {
       window.dueNanos = getDueNanos(window, Math.max(nowNanos, passedNanos));

@@ -86,18 +86,28 @@ final class ClockStepTest {
     assertThat(listValues("recordCount")).containsExactly(2L, 2L);
   }
 
-  @Test
-  void keepsAnActiveSessionWholeBehindASortOfSeveralPartitions() {
-    startGraph("S", 3, "a", SESSION);
+  @ParameterizedTest
+  @CsvSource({
+    "S, a, all",
+    "S, ab, all",
+    "S, ab, data-1",
+    "SR, a, all",
+    "SS, a, all",
+    "SK, a, all",
+    "KS, a, all"
+  })
+  void keepsAnActiveSessionWholeBehindASortOfSeveralPartitions(
+      String path, String ingestors, String server) {
+    startGraph(path, 3, ingestors, SESSION);
     for (long second = 0; second < 20; second++) {
       if (second % 5 == 4) {
-        stepClocks("all");
+        stepClocks(server);
       }
       cluster.appendTimes("p.a", second);
       runFor(1);
     }
 
-    expectFailure("flows10-6", () -> assertThat(listValues("recordCount")).isEmpty());
+    assertThat(listValues("recordCount")).isEmpty();
   }
 
   /** The sort has deferred the key {@code other} to a time inside the step. */

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,29 +143,37 @@ final class PausedInputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsTheStateOfKeysWhoseRowsASortHoldsDuringAPause(boolean hasSeparateSort) {
-    countRowsThroughPause(hasSeparateSort, hasSeparateSort ? 40 : 15);
+  @CsvSource({"true, 40", "false, 15", "false, 40"})
+  void keepsTheStateOfKeysWhoseRowsASortHoldsDuringAPause(
+      boolean hasSeparateSort, long pauseSeconds) {
+    runStepsThroughPause(
+        COUNTER.formatted(1).replace("'initial'", "'expireAfter': '12s', 'initial'"),
+        hasSeparateSort,
+        pauseSeconds);
 
     assertThat(awaitValues("k")).hasSize(60);
   }
 
-  @Test
-  void evictsNoStateOfKeysWhoseRowsItsOwnSortHolds() {
-    countRowsThroughPause(false, 40);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheReadsOfAResampleWhileASortHoldsItsRows(boolean hasSeparateSort) {
+    runStepsThroughPause(
+        "{'set': {'n': 'int(time)'}}, {'resample': {'time': 'time', 'every': '1s',"
+            + " 'counter': 'n', 'as': 'increase', 'expireAfter': '12s'}}",
+        hasSeparateSort,
+        40);
 
-    expectFailure("flows10-3", () -> assertThat(awaitValues("k")).hasSize(60));
+    assertThat(awaitValues("k")).hasSize(59);
   }
 
-  private void countRowsThroughPause(boolean hasSeparateSort, long pauseSeconds) {
+  private void runStepsThroughPause(String steps, boolean hasSeparateSort, long pauseSeconds) {
     String sort = "{'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '3s'}}";
-    String counter = COUNTER.formatted(1).replace("'initial'", "'expireAfter': '12s', 'initial'");
     applyChange(
         createIngestor("healthy", 1),
         createIngestor("lagging", 1),
         createJunction("clean", "'lagging'", ""),
-        createJunction("sorted", INPUTS, hasSeparateSort ? sort : sort + ", " + counter),
-        createJunction("state", "'sorted'", hasSeparateSort ? counter : ""),
+        createJunction("sorted", INPUTS, hasSeparateSort ? sort : sort + ", " + steps),
+        createJunction("state", "'sorted'", hasSeparateSort ? steps : ""),
         SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
     for (long second = 0; second < 60; second++) {
       if (second == 10 || second == 10 + pauseSeconds) {
@@ -261,7 +268,7 @@ final class PausedInputTest {
       cluster.simulation.runFor(Duration.ofSeconds(1));
     }
 
-    expectFailure("flows10-5", () -> assertThat(cluster.getOutputs()).isEmpty());
+    assertThat(cluster.getOutputs()).isEmpty();
   }
 
   @Test
