@@ -4,11 +4,15 @@ import static dev.penstock.operator.JunctionFixture.SECOND;
 import static dev.penstock.operator.JunctionFixture.createReading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One key arrives through the partitions 1 and 2, which are read at different ingest times. */
 class LaggingPartitionTest {
@@ -99,6 +103,34 @@ class LaggingPartitionTest {
     processTimes(sort, 1, 3, 3, 63, 80);
 
     assertThat(parseValues(window.processOutputs(sort, "value"))).containsExactly(55 + 58);
+  }
+
+  /** The stream's time and eviction stay behind the store's earliest due time. */
+  @ParameterizedTest
+  @CsvSource({"100000, false, false", "10000, true, false", "10000, true, true"})
+  void reportsTheDueTimeUntilEveryDueWindowHasLeft(
+      int keyCount, boolean failsOver, boolean stopsCalls) {
+    JunctionFixture fixture = new JunctionFixture(WINDOW.replace("'60s'", "'60s', idleTimeout: '1h'"));
+    fixture.otherIngestorsNanos = START_NANOS - SECOND;
+    for (long second : List.of(0L, 60L)) {
+      Lists.partition(
+          IntStream.range(0, keyCount).mapToObj(key -> createReading("k" + key, second, 1)).toList(), 10_000).forEach(fixture::processRows);
+    }
+    if (failsOver) {
+      fixture.promoteFollower();
+    }
+    fixture.stopsCalls = stopsCalls;
+
+    int windowCount = 0;
+    for (int second = 60; second < 120; second++) {
+      windowCount += processTimes(fixture, 1, second, second, 0).length;
+      if (windowCount < keyCount) {
+        assertThat(fixture.store.getEarliestDueNanos()).isLessThanOrEqualTo(START_NANOS);
+      }
+    }
+
+    assertThat(windowCount).isEqualTo(keyCount);
+    assertThat(fixture.store.getEarliestDueNanos()).isEqualTo(Long.MAX_VALUE);
   }
 
   /** Processes readings whose values are their event times, and returns the outputs' values. */

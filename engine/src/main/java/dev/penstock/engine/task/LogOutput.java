@@ -304,7 +304,7 @@ final class LogOutput implements TaskOutput {
     if (!admitsDrain(program, header.origin(), barrier)
         || !ownStream.admitsBarrier(entry, isConnected ? program : null)) {
       watermark.onWaiting(header);
-      if (isConnected && memory.isMemoryShort(junction)) {
+      if (isConnected && (memory.isMemoryShort(junction) || overdueRows.isHoldingTime())) {
         sweepWhileWaiting(program, header);
       }
       return false;
@@ -535,6 +535,10 @@ final class LogOutput implements TaskOutput {
             header.origin().partitionId(), watermarkNanos, junctionState.getEarliestDueNanos()),
         step.getEntry().getRecordCount() == 0);
     services.requestDueTime();
+    if (overdueRows.isHoldingTime() && ownStream.hasWaitingPartition()) {
+      // A partition that waits at a barrier then sweeps its keys.
+      wakeLanes.run();
+    }
     if (header.mark().revisions() != null) {
       ownStream.onInputAdvanced();
     }

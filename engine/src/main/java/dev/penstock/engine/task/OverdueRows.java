@@ -29,6 +29,7 @@ final class OverdueRows {
 
   private long heldDueNanos;
   private long holdStartNanos;
+  private boolean isHoldingTime;
 
   /** A lane that waits inside the junction examines no key, and may wait for this stream's time. */
   OverdueRows(
@@ -49,7 +50,8 @@ final class OverdueRows {
    * @param dueNanos the earliest time at which a partition has yet to examine a key
    */
   long limitTime(long partitionId, long watermarkNanos, long dueNanos) {
-    if (!isOverdue(dueNanos, watermarkNanos)) {
+    isHoldingTime = isOverdue(dueNanos, watermarkNanos);
+    if (!isHoldingTime) {
       return watermarkNanos;
     }
     long nowNanos = loop.getMonotonicNanos();
@@ -62,6 +64,11 @@ final class OverdueRows {
     return nowNanos - holdStartNanos < MAX_HOLD_NANOS || awaitsEntry()
         ? getHeldNanos(clockSteps, dueNanos)
         : watermarkNanos;
+  }
+
+  /** Returns whether a key was overdue at the latest {@link #limitTime}. */
+  boolean isHoldingTime() {
+    return isHoldingTime;
   }
 
   /**

@@ -94,7 +94,12 @@ public final class PagedStateStore implements StateStore {
 
   @Override
   public void applyDelta(byte[] bytes) {
-    applyDelta(bytes, (table, run) -> run.applyWrites(table));
+    applyDelta(
+        bytes,
+        (table, run) -> {
+          table.getDeferredKeys().markUnknownKeys();
+          run.applyWrites(table);
+        });
   }
 
   /** Passes each run of puts and deletes to {@code writer}. */

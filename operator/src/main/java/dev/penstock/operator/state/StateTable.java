@@ -162,6 +162,32 @@ public final class StateTable {
     return deferredKeys.pollKey(partitionId, nowNanos, store.getUndoLog());
   }
 
+  /**
+   * Continues the rescan of {@link DeferredKeys}, for about {@code maxKeyCount} entries with open
+   * windows. {@code visitor} is as for {@link #sweepOpenEntries}.
+   */
+  public void rescanOpenEntries(long overdueNanos, int maxKeyCount, IntPredicate visitor) {
+    deferredKeys.continueRescan(
+        overdueNanos,
+        store.getUndoLog(),
+        start -> {
+          int[] remainingCount = {maxKeyCount};
+          long position = start;
+          while (position != END && remainingCount[0]-- > 0) {
+            position =
+                scanIndex(
+                    true,
+                    position,
+                    address -> {
+                      boolean isVisited = visitor.test(address);
+                      remainingCount[0] = isVisited ? remainingCount[0] - 1 : 0;
+                      return isVisited;
+                    });
+          }
+          return position;
+        });
+  }
+
   /** Returns the number of entries that have open windows. */
   public long getOpenKeyCount() {
     return openKeyCount;

@@ -65,16 +65,10 @@ final class IdleSweep {
         visitEntry(address, true);
       }
     }
-    table.sweepOpenEntries(
-        request.rowCount(),
-        request.hasInput(),
-        address -> {
-          if (isFull()) {
-            return false;
-          }
-          visitEntry(address, false);
-          return true;
-        });
+    table.getDeferredKeys().includeUnknownKeys(state.otherIngestorsNanos() != Long.MAX_VALUE);
+    table.rescanOpenEntries(
+        progressNanos - Holder.MAX_EMISSION_DELAY_NANOS, MAX_DEFERRED_KEY_COUNT, this::tryVisitEntry);
+    table.sweepOpenEntries(request.rowCount(), request.hasInput(), this::tryVisitEntry);
     closer.storeProgress();
     step.finishBatch(state);
     Records rows = emitted.buildRows(origin, origin.ingestTimeNanos());
@@ -84,6 +78,14 @@ final class IdleSweep {
 
   private boolean isFull() {
     return remainingKeyCount == 0 || budget.isExhausted();
+  }
+
+  private boolean tryVisitEntry(int address) {
+    if (isFull()) {
+      return false;
+    }
+    visitEntry(address, false);
+    return true;
   }
 
   private void visitEntry(int address, boolean isDeferred) {
