@@ -10,6 +10,14 @@ An independent test of the core paused one feed of a `sort`, and resumed it whil
 
 **Test.** `WindowCompletenessTest.holdsARekeyedWindowForARowThatAPauseHasKeptUpstream`.
 
-**Cost.** Timeouts downstream wait for the second feed's resume. Only deferred keys hold the time, which are up to 4 MiB of them in memory. So a key can still be late if a new primary has not swept it, or beyond about 30,000 due keys in one instance.
+**Cost.** Timeouts downstream wait for the second feed's resume.
+
+**The rest.** Only deferred keys held the time, which are up to 4 MiB of them in memory. A key that was dropped from them, or that a new primary had not swept, could still be late. So could those of a partition that waited at a barrier for more than 10 s.
+
+**Fix.** The earliest due time also covers the missing keys, until one rescan of the open windows has found them (`DeferredKeys`). A partition that waits for a barrier sweeps its overdue keys.
+
+**Tests.** `LaggingPartitionTest.reportsTheDueTimeUntilEveryDueWindowHasLeft` and `OverdueRowsTest`. Three simulated failovers did not make a row late without the fix, because heartbeats found the keys first.
+
+**Cost.** A new primary with several ingestors scans its open windows once, 4,096 for each entry, and its stream's time waits for that for up to 10 s. So does a junction whose dropped keys are overdue.
 
 **Why no generator reached it.** The simulated chains have idle timeouts of hours, which no pause reaches.

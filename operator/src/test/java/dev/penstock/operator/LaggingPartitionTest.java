@@ -110,11 +110,16 @@ class LaggingPartitionTest {
   @CsvSource({"100000, false, false", "10000, true, false", "10000, true, true"})
   void reportsTheDueTimeUntilEveryDueWindowHasLeft(
       int keyCount, boolean failsOver, boolean stopsCalls) {
-    JunctionFixture fixture = new JunctionFixture(WINDOW.replace("'60s'", "'60s', idleTimeout: '1h'"));
+    JunctionFixture fixture =
+        new JunctionFixture(WINDOW.replace("'60s'", "'60s', idleTimeout: '1h'"));
     fixture.otherIngestorsNanos = START_NANOS - SECOND;
     for (long second : List.of(0L, 60L)) {
       Lists.partition(
-          IntStream.range(0, keyCount).mapToObj(key -> createReading("k" + key, second, 1)).toList(), 10_000).forEach(fixture::processRows);
+              IntStream.range(0, keyCount)
+                  .mapToObj(key -> createReading("k" + key, second, 1))
+                  .toList(),
+              10_000)
+          .forEach(fixture::processRows);
     }
     if (failsOver) {
       fixture.promoteFollower();

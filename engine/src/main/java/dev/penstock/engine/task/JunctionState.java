@@ -19,6 +19,7 @@ import dev.penstock.operator.Junction;
 import dev.penstock.operator.RestoreContext;
 import dev.penstock.operator.state.ClockLag;
 import dev.penstock.operator.state.StateStore;
+import dev.penstock.runtime.EventLoop;
 import dev.penstock.slice.Barrier;
 import dev.penstock.slice.SliceItem;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,7 @@ final class JunctionState {
   /** The clocks of healthy servers differ by less. */
   private static final long MIN_CLOCK_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private final EventLoop loop;
   private final Programs programs;
   private final ServingLog log;
   private final LogState state;
@@ -57,6 +60,7 @@ final class JunctionState {
     this.handover = handover;
     this.log = log;
     this.watermark = watermark;
+    loop = context.loop();
     programs = context.programs();
     state = log.getWriter().getState();
     store = state.getStore();
@@ -139,7 +143,7 @@ final class JunctionState {
         .finalizeExpiry(
             createContext(program, 0, getSlowestInputNanos()),
             own.openRevision(),
-            origin.ingestTimeNanos());
+            findExpiryNanos(barrier.getHeader(), revision));
     List<StateUpdate> updates = drainUpdates();
     for (StreamState stream : state.getStreams()) {
       if (stream.partitionId() == own.partitionId()) {
@@ -158,6 +162,37 @@ final class JunctionState {
     log.getWriter().appendUpdates(updates, false);
   }
 
+  /**
+   * Returns the time at which the barrier {@code header} ends the former expiry. A stream without a
+   * clock stands still while nothing asks for its time, so its barrier counts from the commit.
+   */
+  private long findExpiryNanos(StreamHeader header, long revision) {
+    long timeNanos = header.origin().ingestTimeNanos();
+    if (header.mark().revisions() == null) {
+      return timeNanos;
+    }
+    boolean precedesSlice =
+        flows.stream()
+            .flatMap(flow -> flow.segments().stream())
+            .allMatch(
+                segment -> segment.openRevision() < revision && segment.closeRevision() < revision);
+    // The leader's clock can be ahead, which would prolong the former expiry.
+    return Math.max(
+        timeNanos,
+        Math.min(
+            loop.getEpochNanos(),
+            findCommitNanos(revision).orElse(precedesSlice ? Long.MAX_VALUE : 0)));
+  }
+
+  /** Returns the leader's time of the commit, if a segment of the slice opens at the revision. */
+  OptionalLong findCommitNanos(long revision) {
+    return flows.stream()
+        .flatMap(flow -> flow.segments().stream())
+        .filter(segment -> segment.openRevision() == revision)
+        .mapToLong(SliceItem.Segment::committedNanos)
+        .max();
+  }
+
   /** Stores the {@link ClockLag}, if any, of the partition that {@code barrier} connects. */
   void recordClockLag(Program program, FeedEntry barrier) {
     StreamHeader header = barrier.getHeader();
@@ -166,13 +201,7 @@ final class JunctionState {
     }
     Origin origin = header.origin();
     long revision = Objects.requireNonNull(barrier.getBarrier()).revision();
-    long committedNanos =
-        flows.stream()
-            .flatMap(flow -> flow.segments().stream())
-            .filter(segment -> segment.openRevision() == revision)
-            .mapToLong(SliceItem.Segment::committedNanos)
-            .max()
-            .orElse(0);
+    long committedNanos = findCommitNanos(revision).orElse(0);
     // The leader's clock may be the wrong one, and no state is evicted beyond the inputs' times.
     long untilNanos =
         Math.min(

@@ -42,6 +42,7 @@ final class JunctionStream implements Scheduler.Pollable {
   private final StreamActivation activation;
   private final SplitReporter splits;
   private final SweepPacer pacer;
+  private final OverdueRows overdueRows;
   private final Runnable wakeLanes;
   private final Runnable wakeTask;
 
@@ -74,12 +75,14 @@ final class JunctionStream implements Scheduler.Pollable {
       ServingLog log,
       Scheduler.Share share,
       JunctionServices services,
+      OverdueRows overdueRows,
       Collection<Lane> lanes,
       Runnable wakeLanes) {
     this.context = context;
     this.log = log;
     this.share = share;
     this.services = services;
+    this.overdueRows = overdueRows;
     this.wakeLanes = wakeLanes;
     programs = context.programs();
     state = log.getWriter().getState();
@@ -278,6 +281,9 @@ final class JunctionStream implements Scheduler.Pollable {
         : services.handover().hasSharedEntries())) {
       return;
     }
+    if (endsHeldRows && !isDraining && overdueRows.delaysBarrier(wakeTask)) {
+      return;
+    }
     long revision = due.barrier().revision();
     List<StreamAlignment.Arrival> arrivals = alignment.listArrivals(revision);
     Program previous =
@@ -420,11 +426,9 @@ final class JunctionStream implements Scheduler.Pollable {
     }
     return Math.max(
         timeNanos,
-        flows.stream()
-            .flatMap(flow -> flow.segments().stream())
-            .filter(segment -> segment.openRevision() == arrival.getRevision())
-            .mapToLong(SliceItem.Segment::committedNanos)
-            .max()
+        services
+            .state()
+            .findCommitNanos(arrival.getRevision())
             .orElse(context.loop().getEpochNanos()));
   }
 

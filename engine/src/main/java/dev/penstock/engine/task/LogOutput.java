@@ -105,10 +105,11 @@ final class LogOutput implements TaskOutput {
     overdueRows =
         new OverdueRows(
             context.loop(),
-            state.getInputClockSteps(),
+            state,
+            watermark,
             lanes,
             () -> hasWaitingPartition() || delaysHeldRows());
-    ownStream = new JunctionStream(context, log, share, services, lanes, wakeLanes);
+    ownStream = new JunctionStream(context, log, share, services, overdueRows, lanes, wakeLanes);
     times = new TimeAlignment(context.loop(), state, watermark, lanes, ownStream, wakeLanes);
   }
 
@@ -304,7 +305,9 @@ final class LogOutput implements TaskOutput {
     if (!admitsDrain(program, header.origin(), barrier)
         || !ownStream.admitsBarrier(entry, isConnected ? program : null)) {
       watermark.onWaiting(header);
-      if (isConnected && (memory.isMemoryShort(junction) || overdueRows.isHoldingTime())) {
+      if (isConnected
+          && watermark.hasOtherIngestors(header.origin())
+          && (memory.isMemoryShort(junction) || overdueRows.hasOverdueKey())) {
         sweepWhileWaiting(program, header);
       }
       return false;
@@ -398,6 +401,7 @@ final class LogOutput implements TaskOutput {
     alignment.close();
     backlogKeys.close();
     times.close();
+    overdueRows.close();
     evictor.close();
     skippedSteps.close();
     failures.close();
@@ -419,6 +423,9 @@ final class LogOutput implements TaskOutput {
       runner.finishTasks(entry.partitionId());
     }
     watermark.onWaiting(header);
+    if (!isAppended(header) && overdueRows.hasOverdueKey()) {
+      sweepWhileWaiting(program, header);
+    }
     return false;
   }
 
@@ -535,8 +542,8 @@ final class LogOutput implements TaskOutput {
             header.origin().partitionId(), watermarkNanos, junctionState.getEarliestDueNanos()),
         step.getEntry().getRecordCount() == 0);
     services.requestDueTime();
-    if (overdueRows.isHoldingTime() && ownStream.hasWaitingPartition()) {
-      // A partition that waits at a barrier then sweeps its keys.
+    if (hasWaitingPartition() && overdueRows.hasOverdueKey()) {
+      // A partition that waits for a barrier then sweeps its keys.
       wakeLanes.run();
     }
     if (header.mark().revisions() != null) {

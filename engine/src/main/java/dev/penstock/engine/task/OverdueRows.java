@@ -2,6 +2,7 @@ package dev.penstock.engine.task;
 
 import dev.penstock.engine.state.InputClockSteps;
 import dev.penstock.engine.state.LogState;
+import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Holder;
 import dev.penstock.runtime.EventLoop;
 import java.util.Collection;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the time of a junction's stream near that of its overdue rows. When a lagging input catches
@@ -19,8 +21,14 @@ final class OverdueRows {
   /** The limit for one due time, unless its partition can be paused or behind. */
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** The same for a barrier. The inputs' progress may never be confirmed before it. */
+  private static final long MAX_BARRIER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long BARRIER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private final EventLoop loop;
-  private final InputClockSteps clockSteps;
+  private final LogState state;
+  private final InputWatermark watermark;
   private final Collection<Lane> lanes;
   private final BooleanSupplier hasWaitingLane;
 
@@ -29,18 +37,25 @@ final class OverdueRows {
 
   private long heldDueNanos;
   private long holdStartNanos;
-  private boolean isHoldingTime;
+
+  /** The monotonic time up to which barriers wait for {@link #awaitedDueNanos}. */
+  private long barrierDeadlineNanos;
+
+  private long awaitedDueNanos;
+  private EventLoop.@Nullable Timer timer;
 
   /** A lane that waits inside the junction examines no key, and may wait for this stream's time. */
   OverdueRows(
       EventLoop loop,
-      InputClockSteps clockSteps,
+      LogState state,
+      InputWatermark watermark,
       Collection<Lane> lanes,
       BooleanSupplier hasWaitingLane) {
     this.lanes = lanes;
     this.hasWaitingLane = hasWaitingLane;
     this.loop = loop;
-    this.clockSteps = clockSteps;
+    this.state = state;
+    this.watermark = watermark;
   }
 
   /**
@@ -50,8 +65,7 @@ final class OverdueRows {
    * @param dueNanos the earliest time at which a partition has yet to examine a key
    */
   long limitTime(long partitionId, long watermarkNanos, long dueNanos) {
-    isHoldingTime = isOverdue(dueNanos, watermarkNanos);
-    if (!isHoldingTime) {
+    if (!isOverdue(dueNanos, watermarkNanos)) {
       return watermarkNanos;
     }
     long nowNanos = loop.getMonotonicNanos();
@@ -62,13 +76,56 @@ final class OverdueRows {
     }
     sweptPartitionIds.add(partitionId);
     return nowNanos - holdStartNanos < MAX_HOLD_NANOS || awaitsEntry()
-        ? getHeldNanos(clockSteps, dueNanos)
+        ? getHeldNanos(state.getInputClockSteps(), dueNanos)
         : watermarkNanos;
   }
 
-  /** Returns whether a key was overdue at the latest {@link #limitTime}. */
-  boolean isHoldingTime() {
-    return isHoldingTime;
+  /** Returns whether the lag of another ingestor has left a key overdue. */
+  boolean hasOverdueKey() {
+    long dueNanos = state.getStore().getEarliestDueNanos();
+    return dueNanos != Long.MAX_VALUE
+        && isOverdue(dueNanos, watermark.getLowWatermarkNanos(0))
+        && lanes.stream()
+                .filter(Lane::hasInput)
+                .map(lane -> FlowNode.getNodeKey(lane.getPartitionId()))
+                .distinct()
+                .count()
+            > 1;
+  }
+
+  /**
+   * Returns whether a barrier that splits or drains must first let the partitions emit their
+   * overdue rows, which precede it without the lag. {@code wakeTask} then runs when to ask again.
+   */
+  boolean delaysBarrier(Runnable wakeTask) {
+    if (!hasOverdueKey()) {
+      return false;
+    }
+    long dueNanos = state.getStore().getEarliestDueNanos();
+    if (dueNanos > awaitedDueNanos) {
+      awaitedDueNanos = dueNanos;
+      barrierDeadlineNanos = loop.getMonotonicNanos() + MAX_BARRIER_DELAY_NANOS;
+    }
+    if (loop.getMonotonicNanos() - barrierDeadlineNanos >= 0) {
+      return false;
+    }
+    if (timer == null) {
+      lanes.forEach(Lane::requestHeartbeat);
+      timer =
+          loop.schedule(
+              BARRIER_RETRY_NANOS,
+              () -> {
+                timer = null;
+                wakeTask.run();
+              });
+    }
+    return true;
+  }
+
+  void close() {
+    if (timer != null) {
+      timer.cancel();
+    }
   }
 
   /**

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keys that a partition must examine at some ingest time, although no record of theirs may arrive.
  * They are not replicated, and the latest are dropped beyond a limit. Such <i>missing</i> keys
- * count toward the earliest due time until a <i>rescan</i> of the table has found them again.
- * Only {@link #getEarliestDueNanos} is thread-safe.
+ * count toward the earliest due time until a <i>rescan</i> of the table has found them again. Only
+ * {@link #getEarliestDueNanos} is thread-safe.
  */
 public final class DeferredKeys {
   private static final long MAX_BYTES = 4 << 20;
@@ -76,8 +76,8 @@ public final class DeferredKeys {
   }
 
   /**
-   * Runs one step of a rescan, if a missing key may be due before {@code overdueNanos} and before all
-   * deferred ones.
+   * Runs one step of a rescan, if a missing key may be due before {@code overdueNanos} and before
+   * all deferred ones.
    *
    * @param scan visits entries from a position on, and returns the next or {@link StateTable#END}
    */

@@ -67,7 +67,9 @@ final class IdleSweep {
     }
     table.getDeferredKeys().includeUnknownKeys(state.otherIngestorsNanos() != Long.MAX_VALUE);
     table.rescanOpenEntries(
-        progressNanos - Holder.MAX_EMISSION_DELAY_NANOS, MAX_DEFERRED_KEY_COUNT, this::tryVisitEntry);
+        progressNanos - Holder.MAX_EMISSION_DELAY_NANOS,
+        MAX_DEFERRED_KEY_COUNT,
+        this::tryVisitEntry);
     table.sweepOpenEntries(request.rowCount(), request.hasInput(), this::tryVisitEntry);
     closer.storeProgress();
     step.finishBatch(state);

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * While another feed is paused, {@code p.quarters} holds the windows of the keys of {@code
- * a}. None of them may be late in the total behind the keyed relay.
+ * While another feed is paused, {@code p.quarters} holds the windows of the keys of {@code a}. None
+ * of them may be late in the total behind the keyed relay.
  */
 final class OverdueRowsTest {
   private static final List<String> FEED_NAMES = List.of("a", "b", "c", "d");
@@ -83,7 +83,10 @@ final class OverdueRowsTest {
   }
 
   private void appendRows(List<List<Object>> rows) {
-    assertThat(cluster.submitBatch(cluster.getNode("p.a"), Batch.fromRows(ScriptedCluster.SCHEMA, rows))).isInstanceOf(AppendResult.Accepted.class);
+    assertThat(
+            cluster.submitBatch(
+                cluster.getNode("p.a"), Batch.fromRows(ScriptedCluster.SCHEMA, rows)))
+        .isInstanceOf(AppendResult.Accepted.class);
   }
 
   private void runFeeds(int seconds) {

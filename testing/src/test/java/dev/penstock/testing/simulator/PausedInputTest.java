@@ -271,6 +271,40 @@ final class PausedInputTest {
     assertThat(cluster.getOutputs()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void emitsTheOverdueRowsOfAnotherFeedBeforeASplitOrADrain(boolean isSorted) {
+    String window = "{'window': {'time': 'time', 'size': '2s', 'idleTimeout': '9s'}}";
+    applyChange(
+        createIngestor("healthy", 1),
+        createIngestor("lagging", 1),
+        createJunction("clean", "'lagging'", ""),
+        createJunction(
+            "first",
+            INPUTS,
+            isSorted
+                ? "{'sort': {'time': 'time', 'lateness': '2s', 'idleTimeout': '6s'}}"
+                : window),
+        createJunction("second", "'first'", isSorted ? window : ""),
+        createJunction(
+            "state",
+            "'second'",
+            COUNTER.formatted(1).replace("'initial'", "'expireAfter': '12s', 'initial'")),
+        SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
+    for (long second = 0; second < 50; second++) {
+      if (second == 10 || second == 34) {
+        cluster.setPaused("p.clean", second == 10);
+      } else if (second == 31) {
+        applyChange(createJunction("clean", "'lagging'", "{'filter': 'size(key) > 0'}"));
+      }
+      cluster.appendTimes("p.healthy", second);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    List<Long> counts = awaitValues("k");
+    assertThat(counts).hasSizeGreaterThan(20).hasSameSizeAs(cluster.getOutputs());
+  }
+
   @Test
   void announcesTheWaitForAPausedInput() {
     startGraph(1, "", COUNTER.formatted(1));
