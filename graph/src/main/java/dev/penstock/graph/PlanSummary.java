@@ -47,6 +47,22 @@ public record PlanSummary(
         List.of(), List.of(), List.of());
   }
 
+  public PlanSummary withStreams(List<StreamChange> newStreams) {
+    return new PlanSummary(
+        planHash,
+        diff,
+        gates,
+        pipelines,
+        discards,
+        windows,
+        renames,
+        newStreams,
+        keyMoves,
+        instances,
+        waits,
+        pausedInputs);
+  }
+
   public PlanSummary withWaits(List<Gate> newWaits, List<PausedInput> newPausedInputs) {
     return new PlanSummary(
         planHash,

@@ -11,6 +11,9 @@ import java.util.List;
  * @param inputKeys the keys of its old and new input streams that carry the barrier, ascending
  * @param gainsRecords whether records of keys that it already has can move to it from elsewhere
  * @param gainsIngestor whether new partitions, with clocks of their own, are upstream at any depth
+ * @param excessSkewNanos by how much a window that has lost keys to it can have accepted later
+ *     event times than its own {@code maxClockSkew} allows at the change. The leader adds it at the
+ *     commit
  */
 public record StreamChange(
     String node,
@@ -19,7 +22,24 @@ public record StreamChange(
     Release release,
     boolean gainsRecords,
     boolean gainsIngestor,
-    List<SourceChange> sourceChanges) {
+    List<SourceChange> sourceChanges,
+    long excessSkewNanos) {
+  public StreamChange(
+      String node,
+      long nodeKey,
+      List<Long> inputKeys,
+      Release release,
+      boolean gainsRecords,
+      boolean gainsIngestor,
+      List<SourceChange> sourceChanges) {
+    this(node, nodeKey, inputKeys, release, gainsRecords, gainsIngestor, sourceChanges, 0);
+  }
+
+  public StreamChange withExcessSkew(long skewNanos) {
+    return new StreamChange(
+        node, nodeKey, inputKeys, release, gainsRecords, gainsIngestor, sourceChanges, skewNanos);
+  }
+
   /** What happens to the windows or records that the junction holds. */
   public enum Release {
     KEEP,

@@ -29,6 +29,8 @@ public interface Holder {
   /** Unless an input lags, a row leaves at most about this long after it is due. */
   long MAX_EMISSION_DELAY_NANOS = 2_000_000_000L;
 
+  long DEFAULT_MAX_CLOCK_SKEW_NANOS = 600_000_000_000L;
+
   /**
    * Records that the barrier of {@code revision} may have moved keys to the junction from
    * elsewhere. Call it if the barrier opens, changes or closes an input flow whose stream has had

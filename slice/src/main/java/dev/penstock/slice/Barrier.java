@@ -51,7 +51,8 @@ public record Barrier(
             stream.endsStream,
             stream.gainsRecords,
             stream.gainsIngestor,
-            stream.sourceChanges);
+            stream.sourceChanges,
+            stream.excessSkewNanos);
       }
     }
     return null;
@@ -68,7 +69,8 @@ public record Barrier(
       boolean endsStream,
       boolean gainsRecords,
       boolean gainsIngestor,
-      List<SourceChange> sourceChanges) {
+      List<SourceChange> sourceChanges,
+      long excessSkewNanos) {
     public Barrier createBarrier(long revision, List<JunctionChange> streams) {
       return new Barrier(revision, nodeKey, null, flows, sharingNodeKeys, streams, false);
     }

@@ -14,6 +14,7 @@ import java.util.List;
  * @param endsStream whether the revision removes the junction or its step
  * @param gainsRecords see {@link StreamChange#gainsRecords}
  * @param gainsIngestor see {@link StreamChange#gainsIngestor}
+ * @param excessSkewNanos see {@link StreamChange#excessSkewNanos}
  */
 public record StreamBarrier(
     Barrier barrier,
@@ -23,4 +24,5 @@ public record StreamBarrier(
     boolean endsStream,
     boolean gainsRecords,
     boolean gainsIngestor,
-    List<SourceChange> sourceChanges) {}
+    List<SourceChange> sourceChanges,
+    long excessSkewNanos) {}

@@ -3,6 +3,9 @@ package dev.penstock.control.leader;
 import dev.penstock.control.api.ChangeRequest;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.protocol.Result;
+import dev.penstock.control.state.ControlState;
+import dev.penstock.control.state.FormerSkews;
+import dev.penstock.graph.PlanSummary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +30,7 @@ final class ChangeAttempt {
     REFUSING
   }
 
+  private final ControlState controlState;
   final ChangeRequest request;
   final String contentHash;
   final long identitySeed;
@@ -61,6 +65,7 @@ final class ChangeAttempt {
     this.identitySeed = context.generateId();
     this.submittedNanos = context.getEpochNanos();
     this.preparation = preparation;
+    this.controlState = context.state;
   }
 
   ChangePlanner.Planned getPlan() {
@@ -79,13 +84,18 @@ final class ChangeAttempt {
       long revision,
       ChangeView.@Nullable Refusal refusal,
       long committedNanos) {
+    PlanSummary summary = plan == null ? null : plan.summary();
+    if (plan != null && state == ChangeView.State.COMMITTED) {
+      summary =
+          new FormerSkews(controlState, plan.graph(), plan.summary(), committedNanos).amendPlan();
+    }
     return new ChangeView(
         request.id(),
         state,
         revision,
         request.author(),
         request.message(),
-        plan == null ? null : plan.summary(),
+        summary,
         refusal,
         submittedNanos,
         committedNanos,

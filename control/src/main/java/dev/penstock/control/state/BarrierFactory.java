@@ -67,7 +67,8 @@ public final class BarrierFactory {
             !state.graph.startsStream(key),
             stream.gainsRecords(),
             stream.gainsIngestor(),
-            stream.sourceChanges()));
+            stream.sourceChanges(),
+            stream.excessSkewNanos()));
     stream.inputKeys().forEach(inputKey -> junctionKeysByInput.update(inputKey, key, true));
   }
 

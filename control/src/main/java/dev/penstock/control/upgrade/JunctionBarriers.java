@@ -55,7 +55,8 @@ final class JunctionBarriers {
                     findHoldingVersion(revision) == null,
                     false,
                     false,
-                    List.of())));
+                    List.of(),
+                    0)));
     return barriers.isEmpty() ? null : new StreamConversion(barriers, collectFormerInputEnds());
   }
 

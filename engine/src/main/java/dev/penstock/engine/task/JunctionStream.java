@@ -403,9 +403,10 @@ final class JunctionStream implements Scheduler.Pollable {
   private void recordInputChange(StreamBarrier barrier, List<StreamAlignment.Arrival> arrivals) {
     long timeNanos =
         arrivals.stream()
-            .mapToLong(this::findChangeNanos)
-            .max()
-            .orElse(context.loop().getEpochNanos());
+                .mapToLong(this::findChangeNanos)
+                .max()
+                .orElse(context.loop().getEpochNanos())
+            + barrier.excessSkewNanos();
     boolean mayMoveKeys = arrivals.stream().anyMatch(StreamAlignment.Arrival::mayMoveKeys);
     if (mayMoveKeys) {
       Holder.recordInputChange(state.getStore(), barrier.barrier().revision(), timeNanos);

@@ -268,7 +268,7 @@ final class StreamAlignment {
             .toList();
     // Any key can have had records in the lost windows.
     return new StreamBarrier(
-        lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true, true, List.of());
+        lost, inputKeys, StreamChange.Release.DRAIN, 0, false, true, true, List.of(), 0);
   }
 
   private Stream<Barrier> streamLostBarriers() {

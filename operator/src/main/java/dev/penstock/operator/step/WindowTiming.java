@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import dev.penstock.core.data.HeldTimes;
 import dev.penstock.core.data.TimeRanges;
+import dev.penstock.operator.Holder;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
@@ -189,8 +190,8 @@ record WindowTiming(
     long idle =
         compilation.parseDuration(() -> step.getChild("idleTimeout").getDurationNanos(defaultIdle));
     long skew =
-        compilation.parseDuration(
-            () -> step.getChild("maxClockSkew").getDurationNanos(TimeUnit.MINUTES.toNanos(10)));
+        compilation.parseDuration(() ->
+            step.getChild("maxClockSkew").getDurationNanos(Holder.DEFAULT_MAX_CLOCK_SKEW_NANOS));
     long correction =
         boundaries == null
             ? 0

@@ -1,6 +1,5 @@
 package dev.penstock.testing.simulator;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -603,23 +603,27 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("3 true", "2 true");
   }
 
-  @Test
-  void completesNoWindowThatAFormerOneWithALargerSkewHasHad() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesNoWindowThatAFormerOneWithALargerSkewHasHad(boolean isDeletedEarlier) {
     String window = "{'window': {'time': 'time', 'size': '1s', 'maxClockSkew': '%ds'}}";
     long second = START_EPOCH_SECONDS + 60;
     startGraph(createJunction("minutes", "'a'", window.formatted(600)));
     cluster.appendTimes("p.a", second);
-    cluster.applyChange(
-        List.of(
-            Operation.delete("p.minutes"),
-            createJunction("next", "'a'", window.formatted(1)),
-            createEmitter("next", 1)));
+    if (isDeletedEarlier) {
+      cluster.applyChange(List.of(Operation.delete("p.minutes"), Operation.delete("p.out")));
+    }
+    List<Operation> operations =
+        new ArrayList<>(
+            List.of(createJunction("next", "'a'", window.formatted(1)), createEmitter("next", 1)));
+    if (!isDeletedEarlier) {
+      operations.add(Operation.delete("p.minutes"));
+    }
+    cluster.applyChange(operations);
     cluster.simulation.runFor(Duration.ofSeconds(60));
     cluster.appendTimes("p.a", second - 10, second, second + 1);
-    List<String> windows = awaitWindows();
 
-    assertThat(windows).hasSize(3).startsWith("1 true");
-    expectFailure("history-92", () -> assertThat(windows).endsWith("1 true"));
+    assertThat(awaitWindows()).containsExactly("1 true", "1 true", "1 true");
   }
 
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
