@@ -23,6 +23,14 @@ A new ingestor counted as having had records only if the same change deleted one
 
 **Cost.** A backfill into such an ingestor is partial. In another pipeline, the `sink` must be written the same way.
 
-**Open.** The doubt about a moved key ends `maxClockSkew` after the change, by the new window's own value. A former window with a larger value can have had later records.
-The planner could store the largest former value in each barrier, but the window may have been deleted any number of changes earlier. That was not built, and [guarantees](../docs/guarantees.md#rules) states the assumption.
-`completesNoWindowThatAFormerOneWithALargerSkewHasHad` is an expected failure.
+## A former window with a larger `maxClockSkew`
+
+The doubt about a moved key ended `maxClockSkew` after the change, by the new window's own value. A former window with a larger value can have had later records.
+
+**Fix.** At the commit, the leader finds the windows of this and the retained changes that can have lost keys to the junction. The barrier carries by how much their skew outlasts its own (`FormerSkews`).
+
+**Rejected.** The largest value among all windows of the ingestor. A daily window with a skew of a day would then make its sibling's new keys partial for a day after each change upstream.
+
+**Test.** `completesNoWindowThatAFormerOneWithALargerSkewHasHad`, also for a window that an earlier change deleted.
+
+**Cost.** A change of a window scans the retained plans. A window of another pipeline counts only if it shared an ingestor.

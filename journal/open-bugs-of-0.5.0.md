@@ -4,7 +4,7 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
 - A short write failure sets the usable space to 0, which may evict all retained history of an only replica.
-- A wide `resample` read after a long gap may exceed 16 MiB on every later read, and an edit of its `counter` may keep the former reads.
+- An edit of the `counter` of a `resample` may keep the former reads.
 - `send` may skip a file for an ingestor that takes the name of another which had received it.
 - A replay's warm-up may skip a renamed ingestor's released middle layout.
 

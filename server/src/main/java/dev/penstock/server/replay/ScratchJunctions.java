@@ -365,9 +365,10 @@ final class ScratchJunctions implements AutoCloseable {
           && followsRecords
           && stream.release() != StreamChange.Release.CONTINUE
           && stream.release() != StreamChange.Release.TRANSFER) {
-        Holder.recordInputChange(store, boundary.revision(), boundary.timeNanos());
+        long changeNanos = boundary.timeNanos() + stream.excessSkewNanos();
+        Holder.recordInputChange(store, boundary.revision(), changeNanos);
         if (stream.gainsRecords()) {
-          Holder.recordGap(store, boundary.timeNanos());
+          Holder.recordGap(store, changeNanos);
         }
       }
     }

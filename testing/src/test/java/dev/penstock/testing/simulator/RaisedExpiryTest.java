@@ -19,7 +19,8 @@ final class RaisedExpiryTest {
   @ValueSource(
       strings = {
         "'kind': 'relay', 'key': 'key', 'partitions': 2",
-        "'kind': 'junction', 'steps': [{'sort': {'time': 'time', 'lateness': '1s'}}]"
+        "'kind': 'junction', 'steps': [{'sort': {'time': 'time', 'lateness': '1s'}}]",
+        "'kind': 'junction', 'steps': [{'sort': {'time': 'time', 'lateness': '1s', 'maxHoldTime': '4s'}}]"
       })
   void revivesNoExpiredEntryAndKeepsTheOthers(String inputProperties) {
     cluster.applyChange(

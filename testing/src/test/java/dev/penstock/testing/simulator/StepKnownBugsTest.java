@@ -136,9 +136,67 @@ final class StepKnownBugsTest {
     cluster.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(listValues("key")).startsWith("k").endsWith("marker");
-    Runnable assertion = () -> assertThat(listValues("key")).containsExactly("k", "marker");
-    if (skewSeconds > 0) {
-      expectFailure("J18", assertion);
+    assertUnlessTriggered(
+        "J18", skewSeconds > 0, () -> assertThat(listValues("key")).containsExactly("k", "marker"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3600})
+  void dropsADuplicateAcrossAForwardClockStep(long stepSeconds) {
+    startPipeline("{'deduplicate': {'fields': ['key'], 'within': '60s'}}");
+    appendReading(0, 0, "");
+    cluster
+        .simulation
+        .getServers()
+        .forEach(server -> server.stepClock(Duration.ofSeconds(stepSeconds)));
+    appendReading(0, 0, "");
+
+    assertUnlessTriggered("J17", stepSeconds > 0, () -> assertThat(listValues("key")).hasSize(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {7, 1L << 40})
+  void keepsASumOfChangesRightIfAVersionOverflowsInALaterJunction(long garbledValue) {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createJunction(
+                "intervals",
+                "'in'",
+                "{'resample': {'time': 'time', 'every': '10s', 'counter': 'value', 'as': 'used', 'correctFor': '1h'}}"),
+            createJunction(
+                "step",
+                "'intervals'",
+                "{'set': {'square': 'used * used'}}, {'state': {'total': {'initial': 0, 'update': 'state.total + change'}}},"
+                    + " {'set': {'total': 'state.total'}}"),
+            createEmitter("p.out", "data-2", "step", 1)));
+    appendReading(0, 0, "");
+    appendReading(10, garbledValue, "");
+    appendReading(10, 3, "");
+
+    assertThat(listValues("used")).endsWith(3L);
+    assertUnlessTriggered(
+        "values5-2", garbledValue > 7, () -> assertThat(listValues("total")).endsWith(3L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void continuesAResampleAfterALongGap(int textLength) {
+    startPipeline(
+        "{'resample': {'time': 'time', 'every': '1s', 'counter': 'value', 'as': 'used'}},"
+            + " {'filter': 'int(intervalEnd) > 1000'}, {'drop': ['text']}");
+    String text = "x".repeat(textLength);
+    for (long second : List.of(0L, 1000L, 1001L)) {
+      appendReading(second, second, text);
+    }
+
+    assertUnlessTriggered(
+        "resample-1", textLength > 1, () -> assertThat(listValues("used")).containsExactly(1L));
+  }
+
+  private static void assertUnlessTriggered(String bugId, boolean isTriggered, Runnable assertion) {
+    if (isTriggered) {
+      expectFailure(bugId, assertion);
     } else {
       assertion.run();
     }
