@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param batch the rows of {@code payload}; null if the caller has encoded them
  * @param schemaHash see {@link Frame.Append#schemaHash}
  * @param source what the producer has decoded to get {@code batch}, if anything
+ * @param decodeError null unless the layout could not decode the payload, so that {@code
+ *     partitionIndex} may not be that of its keys
  */
 record EncodedRequest(
     long firstPartitionId,
@@ -34,7 +36,8 @@ record EncodedRequest(
     String format,
     byte[] payload,
     long schemaHash,
-    @Nullable SourcePayload source) {
+    @Nullable SourcePayload source,
+    @Nullable String decodeError) {
   private static final int OVERHEAD_BYTES = 256;
 
   /**
@@ -73,7 +76,7 @@ record EncodedRequest(
         first.format,
         output.toByteArray(),
         first.schemaHash,
-        null);
+        null, null);
   }
 
   long getBufferedBytes() {
@@ -101,23 +104,28 @@ record EncodedRequest(
         layoutHash);
   }
 
-  /** Returns the requests that take these records to the partitions of {@code layout}. */
+  /**
+   * Returns the requests that take these records to the partitions of {@code layout}.
+   *
+   * @throws PenstockException if it has a {@code decodeError}, because later records of its keys can
+   *     have passed it
+   */
   List<EncodedRequest> divideRecords(Frame.Layout layout) {
     if (batch != null) {
       return encodeRows(layout, batch, sourceRows, format, schemaHash, source);
     }
-    Batch decoded = tryDecodePayload(layout);
-    if (decoded == null || decoded.rowCount() == 0) {
-      return List.of(
-          new EncodedRequest(
-              layout.firstPartitionId(),
-              partitionIndex % layout.primaries().size(),
-              sourceRows,
-              null,
-              format,
-              payload,
-              schemaHash,
-              null));
+    if (decodeError != null) {
+      throw new PenstockException(PenstockException.Code.INVALID_RECORDS, decodeError);
+    }
+    Batch decoded;
+    try {
+      decoded = SourcePayload.decodeRows(format, payload, layout);
+    } catch (FormatException e) {
+      // The partition must judge it, because its schema may be newer.
+      return forwardPayload(layout, layout.primaries().size() == 1 ? null : String.valueOf(e.getMessage()));
+    }
+    if (decoded.rowCount() == 0) {
+      return forwardPayload(layout, null);
     }
     long layoutHash = FrameCodec.hashLayout(layout.schema(), layout.options());
     return encodeRows(
@@ -129,13 +137,18 @@ record EncodedRequest(
         new SourcePayload(format, payload, layoutHash, decoded.rowCount()));
   }
 
-  /** Returns null for a payload that the partition must judge, because its schema may be newer. */
-  private @Nullable Batch tryDecodePayload(Frame.Layout layout) {
-    try {
-      return SourcePayload.decodeRows(format, payload, layout);
-    } catch (FormatException _) {
-      return null;
-    }
+  private List<EncodedRequest> forwardPayload(Frame.Layout layout, @Nullable String error) {
+    return List.of(
+        new EncodedRequest(
+            layout.firstPartitionId(),
+            partitionIndex % layout.primaries().size(),
+            sourceRows,
+            null,
+            format,
+            payload,
+            schemaHash,
+            null,
+            error));
   }
 
   private static List<EncodedRequest> encodeRows(
@@ -170,7 +183,7 @@ record EncodedRequest(
                     format,
                     payload,
                     schemaHash,
-                    source));
+                    source, null));
           });
     }
     return requests;

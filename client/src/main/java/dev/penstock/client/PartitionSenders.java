@@ -58,8 +58,15 @@ final class PartitionSenders {
     } else if (request.firstPartitionId() == firstPartitionId) {
       senders.get(request.partitionIndex()).enqueue(submission);
     } else {
+      List<EncodedRequest> requests;
+      try {
+        requests = request.divideRecords(session.getLayout());
+      } catch (PenstockException e) {
+        submission.complete(null, e);
+        return;
+      }
       List<Submission> parts =
-          request.divideRecords(session.getLayout()).stream()
+          requests.stream()
               .map(part -> new Submission(part, new CompletableFuture<>()))
               .toList();
       parts.forEach(this::addSubmission);
