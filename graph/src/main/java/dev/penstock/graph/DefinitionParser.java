@@ -216,6 +216,7 @@ final class DefinitionParser {
         addTags(logic);
         checkValueFields();
         logic.setAll(LiteralHeaders.extractLogic(json.path("sink")));
+        TimestampUnits.addToLogic(logic, json.path("sink"));
       }
     }
     return logic.toString();

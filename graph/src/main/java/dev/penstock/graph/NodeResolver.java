@@ -408,6 +408,7 @@ final class NodeResolver {
     boolean keepsSuffixes = oldSink != null && oldSink.destination().equals(destination);
     if (old != null && keepsSuffixes) {
       sink = retainFormerHeaders(definition, old);
+      sink = TimestampUnits.retainFormerUnit(sink, resolveLogic(definition, old), old);
     }
     GraphNode former = old == null ? graph.findNode(definition.nodeId()) : old;
     sink = RemovedColumns.addUndecidedFields(sink, schema, former);

@@ -307,6 +307,7 @@ public final class Planner {
       sink.asObject().remove(SinkConnection.UNSHARED_FIELDS_PROPERTY);
       sink.asObject().remove(SinkConnection.FORMER_UNSHARED_PROPERTY);
       sink.asObject().remove(SinkConnection.ROW_WRITERS_PROPERTY);
+      sink.asObject().remove(SinkConnection.FORMER_UNIT_PROPERTY);
     }
     JsonNode definition =
         GraphJson.MAPPER.readTree(emitter.logicJson()).asObject().set("sink", sink);

@@ -2,6 +2,7 @@ package dev.penstock.connectors.s3;
 
 import dev.penstock.connectors.SecretResolver;
 import dev.penstock.connectors.session.SessionThread.Session;
+import dev.penstock.core.connector.SinkConnection;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -53,7 +54,7 @@ final class ObjectUploader implements AutoCloseable {
   boolean startUploads(List<PendingObject> objects) throws IOException, InterruptedException {
     for (int i = 0; i < objects.size(); i++) {
       PendingObject object = objects.get(i);
-      ObjectBody body = object.encodeBody(settings.usesMicroseconds());
+      ObjectBody body = object.encodeBody(session.getProperties().readValue(SinkConnection.FORMER_UNIT_PROPERTY).asString(settings.timestampUnit()));
       boolean mayContinue =
           i == 0
               ? finishUploads()

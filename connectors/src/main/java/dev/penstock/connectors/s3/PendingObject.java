@@ -18,6 +18,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.agrona.collections.IntArrayList;
@@ -29,13 +30,13 @@ final class PendingObject {
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmssSSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   /** What the rows of an object have in common. Only line protocol depends on {@code keyFields}. */
-  record Layout(String format, Schema schema, @Nullable KeyFields keyFields, boolean isCorrection) {
+  record Layout(String format, Schema schema, @Nullable KeyFields keyFields, boolean isCorrection, @Nullable String timestampUnit) {
     static Layout of(Delivery delivery) {
       return new Layout(
           delivery.format(),
           delivery.records().batch().schema(),
           delivery.format().equals("influx") ? delivery.keyFields() : null,
-          delivery.isCorrection());
+          delivery.isCorrection(), delivery.timestampUnit());
     }
   }
 
@@ -111,7 +112,10 @@ final class PendingObject {
         : Formats.getByName(layout.format()).getContentType();
   }
 
-  ObjectBody encodeBody(boolean usesMicroseconds) throws IOException {
+  /** {@code defaultUnit} applies to deliveries without a {@code timestampUnit}. */
+  ObjectBody encodeBody(String defaultUnit) throws IOException {
+    boolean usesMicroseconds =
+        Objects.requireNonNullElse(layout.timestampUnit(), defaultUnit).equals("us");
     // A view, so that only one part's copy exists at a time.
     List<Records> records =
         new AbstractList<>() {

@@ -31,7 +31,7 @@ record S3Settings(
     TlsSettings tls,
     Duration rollAfter,
     Duration timeout,
-    boolean usesMicroseconds) {
+    String timestampUnit) {
   static final String ACCESS_KEY_ID = "accessKeyId";
   static final String SECRET_ACCESS_KEY = "secretAccessKey";
   static final String SESSION_TOKEN = "sessionToken";
@@ -57,7 +57,7 @@ record S3Settings(
             "rollAfter", Duration.ofMillis(100), Duration.ofHours(24), Duration.ofMinutes(1)),
         sink.readDuration(
             "timeout", Duration.ofSeconds(1), Duration.ofHours(1), Duration.ofSeconds(60)),
-        sink.readChoice("timestampUnit", List.of("ns", "us"), "ns").equals("us"));
+        sink.readChoice("timestampUnit", List.of("ns", "us"), "ns"));
   }
 
   private static Map<String, Secret> readSecrets(PropertyReader sink, boolean hasLiteralId) {

@@ -47,6 +47,9 @@ public interface SinkConnection {
    */
   String FORMER_RESETS_PROPERTY = "formerResetColumns";
 
+  /** The property of a stored S3 sink with the unit for deliveries without a {@code timestampUnit}. */
+  String FORMER_UNIT_PROPERTY = "formerTimestampUnit";
+
   /**
    * Delivers {@code delivery}, retrying until it is acknowledged or the connection is closed. A
    * record never reaches the sink before an earlier record of its partition and key. Consecutive
@@ -100,6 +103,7 @@ public interface SinkConnection {
    *     the emitter may still deliver them under an earlier revision's logic
    * @param replayEndNumber a replay without state also delivers its partition's later records below
    *     this number. 0 for dead letters, or {@link #REBUILT_STATE}
+   * @param timestampUnit that of Parquet in the records' revision; null to use that of the sink
    */
   record Delivery(
       Records records,
@@ -111,7 +115,8 @@ public interface SinkConnection {
       @Nullable KeyFields keyFields,
       boolean isCorrection,
       @Nullable BooleanSupplier hasPendingOriginals,
-      long replayEndNumber) {
+      long replayEndNumber,
+      @Nullable String timestampUnit) {
     /** The records are outputs of a rebuilt state, whose ids can differ from the originals'. */
     public static final long REBUILT_STATE = -1;
 
@@ -134,7 +139,7 @@ public interface SinkConnection {
           keyFields,
           isCorrection,
           null,
-          0);
+          0, null);
     }
 
     public Delivery(
@@ -165,7 +170,7 @@ public interface SinkConnection {
           keyFields,
           isCorrection,
           pendingCheck,
-          endNumber);
+          endNumber, timestampUnit);
     }
   }
 

@@ -358,7 +358,10 @@ final class EmitterOutput implements TaskOutput {
             ? new SinkConnection.Headers(logic.path("url").asString(), logic.path("headers"))
             : null,
         keyFields,
-        isCorrection);
+        isCorrection,
+        /* hasPendingOriginals= */ null,
+        /* replayEndNumber= */ 0,
+        logic.has("timestampUnit") ? logic.path("timestampUnit").asString() : null);
   }
 
   private void onDelivered(

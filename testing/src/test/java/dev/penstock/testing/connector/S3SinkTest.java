@@ -95,6 +95,28 @@ class S3SinkTest {
   }
 
   @Test
+  void keepsTheTimestampUnitOfABacklog() throws Exception {
+    Map<String, Object> sink = server.createSink("unit", "100ms");
+    cluster.applyChange(
+        Map.of("unit.in", createIngestor(SCHEMA, 1), "unit.out", createEmitter("parquet", sink)));
+    assertThat(cluster.post("/v1/nodes/unit.out/pause").statusCode()).isEqualTo(200);
+    postReadings("unit.in", 0);
+    sink.put("timestampUnit", "us");
+    cluster.applyChange(Map.of("unit.out", createEmitter("parquet", sink)));
+    postReadings("unit.in", 1);
+
+    cluster.post("/v1/nodes/unit.out/resume");
+
+    waitForRows(
+        "unit",
+        "SELECT DISTINCT number < %d, logical_type LIKE '%%NanoSeconds%%' FROM read_parquet(FILES, filename = true) "
+                .formatted(REQUEST_SIZE)
+            + "JOIN parquet_schema(FILES) ON filename = file_name WHERE name = 'time' ORDER BY 1",
+        "false|false",
+        "true|true");
+  }
+
+  @Test
   void storesTheOtherFormats() throws Exception {
     Map<String, Object> nodes = new HashMap<>(Map.of("formats.in", createIngestor(SCHEMA, 1)));
     for (String format : List.of("json", "csv", "avro")) {
