@@ -3,28 +3,34 @@ package dev.penstock.server.replay;
 import dev.penstock.control.api.RepairEvent;
 import dev.penstock.core.data.Keys;
 import dev.penstock.core.data.LongColumn;
+import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.Records;
 import dev.penstock.core.format.Formats;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.GraphJson;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * InfluxDB keeps the last write of a point, so a replay with an end would undo the corrections that
  * followed its range. It therefore also delivers each later output whose event time is among those
- * that its key has in the range. Confined to one thread.
+ * that its key has in the range. So it does for an ingestor whose records still have a revision
+ * from before the range, and it merges all ingestors by ingest time. Confined to one thread.
  */
 final class LaterCorrections {
   private final ReplayContext context;
   private final List<RepairEvent> discards;
   private final int timeIndex;
   private final Map<Long, LongSummaryStatistics> timesByKeyHash = new HashMap<>();
+  private final Set<String> startedIngestorIds = new HashSet<>();
+  private final Map<Long, Long> laterNumbersByPartition = new HashMap<>();
 
-  /** The replay must satisfy {@link #isNeeded}. */
+  /** The replay must satisfy {@link #isNeeded} or {@link #mergesIngestors}. */
   LaterCorrections(ReplayContext context) {
     this.context = context;
     timeIndex = findTimeField(context);
@@ -40,19 +46,29 @@ final class LaterCorrections {
                 .toList();
   }
 
-  /** Each window leaves once, so no later record replaces its point. */
+  /** Returns whether the replay reads beyond the end of its range. */
   static boolean isNeeded(ReplayContext context) {
     return context.request.beforeRevision() <= context.request.revision()
-        && !context.emitsIntervals()
-        && findTimeField(context) >= 0;
+        && replacesPoints(context);
+  }
+
+  /** Returns whether a correction can be from another ingestor, whose revision tells no order. */
+  static boolean mergesIngestors(ReplayContext context) {
+    return context.flows.flows().size() > 1 && replacesPoints(context);
+  }
+
+  /** Each window leaves once, so no later record replaces its point. */
+  private static boolean replacesPoints(ReplayContext context) {
+    return !context.emitsIntervals() && findTimeField(context) >= 0;
   }
 
   /** Returns whether a correction can be in another partition than its original. */
   static boolean spansPartitions(ReplayContext context) {
-    return isNeeded(context)
-        && (context.flows.flows().size() > 1
-            || context.flows.flows().getFirst().layouts().size() > 1
-            || context.listNodes().stream().anyMatch(node -> node.getLogic().relayKey() != null));
+    return mergesIngestors(context)
+        || (isNeeded(context)
+            && (context.flows.flows().getFirst().layouts().size() > 1
+                || context.listNodes().stream()
+                    .anyMatch(node -> node.getLogic().relayKey() != null)));
   }
 
   /** Returns the index of the emitter's field that identifies a point, or -1. */
@@ -61,6 +77,40 @@ final class LaterCorrections {
     return Formats.findPointTimeField(
         GraphJson.MAPPER.readTree(emitter.logicJson()).path("format").asString(""),
         emitter.outputSchema());
+  }
+
+  /**
+   * Registers each entry of a merge by ingest time. Returns whether it precedes the range by its
+   * revision, but follows another ingestor's entry of the range.
+   */
+  boolean passEntry(String ingestorId, Origin origin, boolean hasStarted) {
+    if (hasStarted) {
+      startedIngestorIds.add(ingestorId);
+      return false;
+    }
+    boolean isLater = startedIngestorIds.size() > (startedIngestorIds.contains(ingestorId) ? 1 : 0);
+    if (isLater) {
+      laterNumbersByPartition.putIfAbsent(origin.partitionId(), origin.firstRecordNumber());
+    }
+    return isLater;
+  }
+
+  /**
+   * Returns whether an output is from after the range, or from an entry that {@link #passEntry} has
+   * selected.
+   */
+  boolean isLater(Records outputs, int row) {
+    return outputs.getRevision(row) >= context.request.beforeRevision()
+        || (outputs.getRecordNumber(row)
+                >= laterNumbersByPartition.getOrDefault(outputs.getPartitionId(row), Long.MAX_VALUE)
+            && outputs.batch().schema().equals(context.getEmitter().outputSchema()));
+  }
+
+  /** Makes the replay inexact, because it cannot deliver the corrections of an ingestor. */
+  static void reportUnknownCorrections(ReplayContext context, String ingestorId, String cause) {
+    context.gaps.add(
+        "The replay is not exact: it can have overwritten points that records of %s had corrected, because %s"
+            .formatted(ingestorId, cause));
   }
 
   /** Registers an output of the range. */

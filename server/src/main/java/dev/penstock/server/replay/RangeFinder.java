@@ -1,5 +1,6 @@
 package dev.penstock.server.replay;
 
+import com.google.common.collect.Maps;
 import dev.penstock.control.api.FlowGraph;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayRequest;
@@ -13,6 +14,7 @@ import dev.penstock.slice.Barrier;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the requested records of a replay in the logs. Blocks; used once. */
 final class RangeFinder {
@@ -20,6 +22,9 @@ final class RangeFinder {
   private final NodeFlows flows;
   private final ReplayRequest request;
   private final List<Range> ranges = new ArrayList<>();
+
+  /** The ingest time of the earliest entry in {@link #ranges}. */
+  private long startNanos = Long.MAX_VALUE;
 
   RangeFinder(ReplayContext context) {
     this.context = context;
@@ -37,15 +42,21 @@ final class RangeFinder {
         findRanges(flow, layout);
       }
     }
+    if (!ranges.isEmpty() && LaterCorrections.mergesIngestors(context)) {
+      checkOtherIngestors();
+    }
     return ranges;
   }
 
   /**
    * Returns {@link #findRanges}, and then what follows each partition's range if it has an end,
-   * even if that is empty.
+   * even if that is empty. Returns {@link #findMergedRanges} if the replay merges ingestors.
    */
   List<Range> findStatelessRanges() {
-    if (!findRanges().isEmpty() && LaterCorrections.isNeeded(context)) {
+    if (!findRanges().isEmpty() && LaterCorrections.mergesIngestors(context)) {
+      return findMergedRanges();
+    }
+    if (!ranges.isEmpty() && LaterCorrections.isNeeded(context)) {
       for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
         LogReader reader = context.createReader(partition.partition());
         Inspector.EntryPage bounds = reader.readBounds();
@@ -55,6 +66,54 @@ final class RangeFinder {
       }
     }
     return ranges;
+  }
+
+  /** Returns all entries from the time of the first requested one on, for {@link MergedRanges}. */
+  private List<Range> findMergedRanges() {
+    Map<Long, Range> requestedByPartition = Maps.uniqueIndex(ranges, Range::partitionId);
+    List<Range> merged = new ArrayList<>();
+    List<Range> extensions = new ArrayList<>();
+    for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
+      LogReader reader = context.createReader(partition.partition());
+      Inspector.EntryPage bounds = reader.readBounds();
+      LogReader.Entry first =
+          reader.searchEntry(bounds, origin -> origin.ingestTimeNanos() >= startNanos);
+      Range requested = requestedByPartition.get(partition.getId());
+      long endOffset = bounds.endOffset();
+      long offset = first == null ? endOffset : first.getOffset();
+      if (requested != null) {
+        offset = Math.min(offset, requested.offset());
+      }
+      if (offset < endOffset) {
+        long recordCount = requested == null ? 0 : requested.recordCount();
+        merged.add(new Range(partition.getId(), offset, endOffset, recordCount, 0));
+      }
+      if (LaterCorrections.isNeeded(context)) {
+        extensions.add(new Range(partition.getId(), endOffset, endOffset, 0, 0));
+      }
+    }
+    merged.addAll(extensions);
+    return merged;
+  }
+
+  /** Reports each ingestor that has dropped records from after the first requested one. */
+  private void checkOtherIngestors() {
+    for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
+      LogReader reader = context.createReader(partition.partition());
+      Inspector.EntryPage bounds = reader.readBounds();
+      LogReader.Entry oldest =
+          reader.findFirstEntry(
+              bounds.findContiguousOffset(bounds.endOffset()), bounds.endOffset());
+      if (oldest != null
+          && oldest.getPrecedingRecordCount() > 0
+          && oldest.getOrigin().revision() < request.fromRevision()
+          && oldest.getOrigin().ingestTimeNanos() > startNanos) {
+        LaterCorrections.reportUnknownCorrections(
+            context,
+            partition.getIngestorId(),
+            "its log no longer holds all records since the start of the range");
+      }
+    }
   }
 
   private void findRanges(FlowGraph flow, FlowGraph.Layout layout) {
@@ -89,6 +148,7 @@ final class RangeFinder {
       }
       if (first != null && !request.hasEnded(first.getOrigin())) {
         requireSuffixes(flow, reader, bounds, first.getOrigin());
+        startNanos = Math.min(startNanos, first.getOrigin().ingestTimeNanos());
         long endRecordCount =
             end == null ? bounds.head().getRecordCount() : end.getPrecedingRecordCount();
         ranges.add(

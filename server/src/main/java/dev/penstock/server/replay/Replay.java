@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ public final class Replay {
   private final ArrayDeque<Range> ranges;
   private final UpsertTable table;
   private final Map<Long, LaterCorrections> correctionsByPartition = new HashMap<>();
+  private final @Nullable MergedRanges merged;
   private @Nullable SurplusOutputs surplus;
   private long maxSurplusBytes;
   private long startNanos;
@@ -64,13 +66,20 @@ public final class Replay {
     pacer =
         new DeliveryPacer(
             redelivery, context.request.recordsPerSecond(), cursor.deliveryRecordCount());
+    merged =
+        LaterCorrections.mergesIngestors(context)
+            ? new MergedRanges(context, redelivery, pacer, ranges)
+            : null;
   }
 
   /** Returns once the sink has acknowledged the step's outputs. */
   public void runStep() {
     startNanos = runtime.getMonotonicNanos();
     hasProgress = false;
-    while (!ranges.isEmpty() && !isStepOver()) {
+    if (merged != null) {
+      replayMerged(merged);
+    }
+    while (merged == null && !ranges.isEmpty() && !isStepOver()) {
       Range rest = replayRange(ranges.removeFirst());
       if (rest != null) {
         ranges.addFirst(rest);
@@ -119,6 +128,32 @@ public final class Replay {
     return hasProgress && runtime.getMonotonicNanos() - startNanos >= STEP_NANOS;
   }
 
+  private void replayMerged(MergedRanges inputs) {
+    Map<List<Object>, FlowEvaluator> evaluators = new HashMap<>();
+    RecordHandler handler =
+        (flow, evaluator, records) -> {
+          if (isRequested(records.origin())) {
+            deliverRecords(flow, evaluator, records);
+          } else {
+            deliverCorrections(flow, evaluator, records);
+          }
+        };
+    PartitionMerger.Input input = inputs.findNextInput();
+    // Opening the readers of many partitions can take longer than a step.
+    startNanos = runtime.getMonotonicNanos();
+    for (; input != null && !isStepOver(); input = inputs.findNextInput()) {
+      inputs.readEntry(
+          input,
+          (range, reader) -> readEntry(range, reader, evaluators, this::isStepOver, handler));
+    }
+    ranges.clear();
+    ranges.addAll(inputs.listRanges());
+  }
+
+  private boolean isRequested(Origin origin) {
+    return context.request.hasStarted(origin) && !context.request.hasEnded(origin);
+  }
+
   /** Returns what remains of the range at the end of the step, or null. */
   private @Nullable Range replayRange(Range range) {
     RangeReader reader = new RangeReader(context, range, Integer.MAX_VALUE);
@@ -145,46 +180,70 @@ public final class Replay {
   /** Returns what remains of the range once {@code isOver}, or null. */
   private @Nullable Range readRange(
       Range range, RangeReader reader, BooleanSupplier isOver, RecordHandler handler) {
+    long firstCount = redelivery.getInputCount();
+    Map<List<Object>, FlowEvaluator> evaluators = new HashMap<>();
+    for (LogReader.Entry entry = reader.peekEntry(); entry != null; entry = reader.peekEntry()) {
+      if (!context.request.hasStarted(entry.getOrigin())) {
+        var _ = reader.takeRecords();
+        continue;
+      }
+      Range rest =
+          readEntry(
+              range.subtractRecords(redelivery.getInputCount() - firstCount),
+              reader,
+              evaluators,
+              isOver,
+              handler);
+      if (rest != null) {
+        return rest;
+      }
+    }
+    return null;
+  }
+
+  /** Takes the next entry. Returns what remains of the range once {@code isOver}, or null. */
+  private @Nullable Range readEntry(
+      Range range,
+      RangeReader reader,
+      Map<List<Object>, FlowEvaluator> evaluators,
+      BooleanSupplier isOver,
+      RecordHandler handler) {
     FlowGraph flow = reader.getPartition().flow();
     long ingestorKey = FlowNode.getNodeKey(range.partitionId());
     long firstCount = redelivery.getInputCount();
-    Map<Long, FlowEvaluator> evaluatorsByRevision = new HashMap<>();
-    for (LogReader.Entry entry = reader.peekEntry(); entry != null; entry = reader.peekEntry()) {
-      Origin origin = entry.getOrigin();
-      List<Records> inputs = reader.takeRecords();
-      if (inputs.isEmpty() || !context.request.hasStarted(origin)) {
-        continue;
-      }
-      FlowEvaluator evaluator =
-          evaluatorsByRevision.computeIfAbsent(
-              origin.revision(),
-              revision ->
-                  new FlowEvaluator(
-                      context.junctions,
-                      context.request.hasEnded(origin)
-                          ? context.getIds(flow).findSuffixes(ingestorKey, revision)
-                          : context.getIds(flow).restoreSuffixes(ingestorKey, revision)));
-      long number = origin.firstRecordNumber();
-      for (Records input : inputs) {
-        for (int row = Math.clamp(range.firstNumber() - number, 0, input.getRowCount());
-            row < input.getRowCount(); ) {
-          if (isOver.getAsBoolean()) {
-            long remainingCount =
-                Math.max(0, range.recordCount() - (redelivery.getInputCount() - firstCount));
-            return new Range(
-                range.partitionId(),
-                entry.getOffset(),
-                reader.getEndOffset(),
-                remainingCount,
-                number + row);
-          }
-          Records part = pacer.selectRows(input, row);
-          handler.handleRecords(flow, evaluator, part);
-          hasProgress = true;
-          row += part.getRowCount();
+    LogReader.Entry entry = Objects.requireNonNull(reader.peekEntry());
+    Origin origin = entry.getOrigin();
+    List<Records> inputs = reader.takeRecords();
+    if (inputs.isEmpty()) {
+      return null;
+    }
+    FlowEvaluator evaluator =
+        evaluators.computeIfAbsent(
+            List.of(ingestorKey, origin.revision(), isRequested(origin)),
+            _ ->
+                new FlowEvaluator(
+                    context.junctions,
+                    isRequested(origin)
+                        ? context.getIds(flow).restoreSuffixes(ingestorKey, origin.revision())
+                        : context.getIds(flow).findSuffixes(ingestorKey, origin.revision())));
+    long number = origin.firstRecordNumber();
+    for (Records input : inputs) {
+      for (int row = Math.clamp(range.firstNumber() - number, 0, input.getRowCount());
+          row < input.getRowCount(); ) {
+        if (isOver.getAsBoolean()) {
+          return new Range(
+              range.partitionId(),
+              entry.getOffset(),
+              reader.getEndOffset(),
+              range.subtractRecords(redelivery.getInputCount() - firstCount).recordCount(),
+              number + row);
         }
-        number += input.getRowCount();
+        Records part = pacer.selectRows(input, row);
+        handler.handleRecords(flow, evaluator, part);
+        hasProgress = true;
+        row += part.getRowCount();
       }
+      number += input.getRowCount();
     }
     return null;
   }
@@ -228,7 +287,7 @@ public final class Replay {
     pacer.addRecords(records.getRowCount());
   }
 
-  /** Delivers the {@link LaterCorrections} among the outputs of records from after the range. */
+  /** Delivers the {@link LaterCorrections} among the outputs of records from outside the range. */
   private void deliverCorrections(FlowGraph flow, FlowEvaluator evaluator, Records records) {
     LaterCorrections corrections =
         correctionsByPartition.computeIfAbsent(

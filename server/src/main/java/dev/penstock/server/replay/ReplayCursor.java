@@ -22,7 +22,12 @@ record ReplayCursor(List<Range> ranges, long deliveryRecordCount) {
    * @param firstNumber the records below this number have been replayed, also in the entry at
    *     {@code offset}
    */
-  record Range(long partitionId, long offset, long endOffset, long recordCount, long firstNumber) {}
+  record Range(long partitionId, long offset, long endOffset, long recordCount, long firstNumber) {
+    Range subtractRecords(long count) {
+      return new Range(
+          partitionId, offset, endOffset, Math.max(0, recordCount - count), firstNumber);
+    }
+  }
 
   /** Parses a result of {@link #format}, or throws a 400. */
   static ReplayCursor parse(String text) {

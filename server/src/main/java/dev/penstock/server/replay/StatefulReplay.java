@@ -9,6 +9,7 @@ import dev.penstock.control.api.ReplayRequest;
 import dev.penstock.core.data.Origin;
 import dev.penstock.core.data.RecordFailure;
 import dev.penstock.core.data.Records;
+import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.operator.Intervals;
 import dev.penstock.operator.Junction;
@@ -225,7 +226,10 @@ final class StatefulReplay implements AutoCloseable {
         raisedVersions != null && pass == Pass.VERIFY
             ? new StaleIntervals(context, history, ranges, endRevision, this::checkMemory)
             : null;
-    laterCorrections = LaterCorrections.isNeeded(context) ? new LaterCorrections(context) : null;
+    laterCorrections =
+        LaterCorrections.isNeeded(context) || LaterCorrections.mergesIngestors(context)
+            ? new LaterCorrections(context)
+            : null;
     if (pass == Pass.DELIVER) {
       UpsertTable table = new UpsertTable(context, redelivery);
       merger
@@ -387,7 +391,7 @@ final class StatefulReplay implements AutoCloseable {
    */
   private boolean extendForCorrections() {
     if (pass != Pass.DELIVER
-        || laterCorrections == null
+        || !LaterCorrections.isNeeded(context)
         || request.installState()
         || !needsExtension) {
       return false;
@@ -582,7 +586,16 @@ final class StatefulReplay implements AutoCloseable {
         request.hasStarted(origin)
             || (hasReachedRange && dependentIngestorIds.contains(ingestorId));
     boolean isRequested = hasStarted && !request.hasEnded(origin);
+    boolean mayCorrect =
+        laterCorrections != null && laterCorrections.passEntry(ingestorId, origin, hasStarted);
+    // A former flow has no emitter, and only a state needs it.
+    hasStarted |=
+        mayCorrect && input.partition.flow().nodes().stream().noneMatch(FlowEvaluator::isStateful);
     FlowGraph former = warmUp.passEntry(input.partition.flow(), entry, hasStarted);
+    if (mayCorrect && former != null && entry.getRecordCount() > 0) {
+      LaterCorrections.reportUnknownCorrections(
+          context, ingestorId, "their state was built with other steps than the current ones");
+    }
     if (isRequested) {
       input.startNumber = Math.min(input.startNumber, origin.firstRecordNumber());
       lastRequestedNanos = Math.max(lastRequestedNanos, origin.ingestTimeNanos());
@@ -714,7 +727,7 @@ final class StatefulReplay implements AutoCloseable {
 
   private boolean isLaterCorrection(Records records, int row) {
     return laterCorrections != null
-        && records.getRevision(row) >= request.beforeRevision()
+        && laterCorrections.isLater(records, row)
         && laterCorrections.selectCorrection(records, row, surplus);
   }
 

@@ -178,8 +178,12 @@ final class WarmUpPlanner {
     LogReader.Entry end = readsToHead ? null : reader.searchEntry(bounds, request::hasEnded);
     long endOffset = end == null ? bounds.endOffset() : end.getOffset();
     long firstRevision = history.getFirstRevision(partition.flow());
+    long correctionNanos = LaterCorrections.mergesIngestors(context) ? startNanos : Long.MAX_VALUE;
     Predicate<Origin> isNeeded =
-        origin -> origin.revision() >= firstRevision || request.hasStarted(origin);
+        origin ->
+            origin.revision() >= firstRevision
+                || request.hasStarted(origin)
+                || origin.ingestTimeNanos() >= correctionNanos;
     long requestedNanos =
         request.warmUpNanos() == ReplayRequest.UNLIMITED ? 0 : startNanos - request.warmUpNanos();
     LogReader.Entry needed = reader.searchEntry(bounds, isNeeded);

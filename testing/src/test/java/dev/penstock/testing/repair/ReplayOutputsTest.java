@@ -82,6 +82,54 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(replay.path("exact").asBoolean()).isFalse();
   }
 
+  /**
+   * No change has the second ingestor in scope, unless {@code isShared}. It corrects the key k0,
+   * and its reading of k1 is corrected by the first.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "otherIngestor, '', false, true",
+    "otherIngestorWithoutEnd, '', false, false",
+    "sharedSteps, '', true, true",
+    "countedOtherIngestor, '" + COUNT + "', false, true",
+    "countedOtherIngestorWithoutEnd, '" + COUNT + "', false, false"
+  })
+  void keepsTheInfluxCorrectionOfAnotherIngestor(
+      String name, String steps, boolean isShared, boolean hasEnd) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    Pipeline other = createPipeline(name + "Other");
+    String graph =
+        """
+        pipelines:
+          %1$sOther:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              step: {kind: junction, inputs: [source], steps: [{set: {time: timestamp(1), wh: value * %4$s}}]}
+          %1$s:
+            nodes:
+              source: {kind: ingestor, key: key, partitions: 2, schema: {key: string, value: int}}
+              step: {kind: junction, inputs: [source], steps: [%2$s{set: {time: timestamp(1), wh: value * %%1$d}}]}
+              out: {kind: emitter, inputs: [step, %1$sOther.step], format: influx, tags: [], sink: {type: http, url: "%3$s"}}
+        """
+            .formatted(name, steps, sink.getUrl(name), isShared ? "%1$d" : "10");
+    pipeline.applyText(graph.formatted(10));
+    String badRevision = pipeline.applyText(graph.formatted(0));
+    long expectedCount = 0;
+    for (long value : new long[] {7, 14, 15, 22}) {
+      (value == 14 || value == 15 ? other : pipeline).sendValues(value, value);
+      long lineCount = ++expectedCount;
+      waitUntil(() -> assertThat(sink.getLines(name)).hasSize((int) lineCount));
+    }
+    String revertRevision = pipeline.applyText(graph.formatted(10));
+    String[] options = hasEnd ? new String[] {"--before-revision", revertRevision} : new String[0];
+
+    JsonNode replay = replayFrom(pipeline, name, badRevision, options);
+
+    assertThat(readPoints(name)).isEqualTo(Map.of("k0", 140L, "k1", 220L));
+    assertThat(replay.path("records").asInt()).isEqualTo(isShared ? 4 : 2);
+    assertThat(replay.path("exact").asBoolean()).as(replay.toString()).isTrue();
+  }
+
   /** Only if {@code isPausedEarly} has the sink no output of the bad revision. */
   @ParameterizedTest
   @CsvSource({
