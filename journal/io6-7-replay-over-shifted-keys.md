@@ -14,3 +14,5 @@
 
 **Keys without a timestamp, and replays through state** still skipped such a row. Applying the rule to all of them would take a table of latest values through its earlier ones. So `SurplusOutputs` compares each record's key with that under its own revision,
 and `UpsertTable` states the end numbers from the first difference on. A record that was skipped before that difference leaves the replay with `exact: false`. Tests: `PostgresReplayTest.replacesTheRowsWhoseKeysABadChangeHasShifted` and `keepsTheLatestValueWhileNoKeyHasMoved`.
+
+**Remains.** `PostgresReplayTest.replacesARowThatPrecedesTheFirstMovedKey` is the expected failure. A silent pass that compares the keys before the first delivery would fix it, at the cost of evaluating every such replay twice more. It was not built.

@@ -138,7 +138,15 @@ final class BatchingProducer implements Producer {
     Formats.getByName(format);
     EncodedRequest request =
         new EncodedRequest(
-            layout.firstPartitionId(), partitionIndex, new int[0], null, format, payload, 0, null, null);
+            layout.firstPartitionId(),
+            partitionIndex,
+            new int[0],
+            null,
+            format,
+            payload,
+            0,
+            null,
+            null);
     try {
       return submitInOrder(isRepartitioned ? dividePayload(request, layout) : List.of(request));
     } catch (PenstockException e) {

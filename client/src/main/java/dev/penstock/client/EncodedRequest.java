@@ -76,7 +76,8 @@ record EncodedRequest(
         first.format,
         output.toByteArray(),
         first.schemaHash,
-        null, null);
+        null,
+        null);
   }
 
   long getBufferedBytes() {
@@ -107,8 +108,8 @@ record EncodedRequest(
   /**
    * Returns the requests that take these records to the partitions of {@code layout}.
    *
-   * @throws PenstockException if it has a {@code decodeError}, because later records of its keys can
-   *     have passed it
+   * @throws PenstockException if it has a {@code decodeError}, because later records of its keys
+   *     can have passed it
    */
   List<EncodedRequest> divideRecords(Frame.Layout layout) {
     if (batch != null) {
@@ -122,7 +123,8 @@ record EncodedRequest(
       decoded = SourcePayload.decodeRows(format, payload, layout);
     } catch (FormatException e) {
       // The partition must judge it, because its schema may be newer.
-      return forwardPayload(layout, layout.primaries().size() == 1 ? null : String.valueOf(e.getMessage()));
+      return forwardPayload(
+          layout, layout.primaries().size() == 1 ? null : String.valueOf(e.getMessage()));
     }
     if (decoded.rowCount() == 0) {
       return forwardPayload(layout, null);
@@ -183,7 +185,8 @@ record EncodedRequest(
                     format,
                     payload,
                     schemaHash,
-                    source, null));
+                    source,
+                    null));
           });
     }
     return requests;

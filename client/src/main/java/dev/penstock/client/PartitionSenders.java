@@ -66,9 +66,7 @@ final class PartitionSenders {
         return;
       }
       List<Submission> parts =
-          requests.stream()
-              .map(part -> new Submission(part, new CompletableFuture<>()))
-              .toList();
+          requests.stream().map(part -> new Submission(part, new CompletableFuture<>())).toList();
       parts.forEach(this::addSubmission);
       var _ =
           EncodedRequest.joinAnswers(parts.stream().map(Submission::outcome).toList())

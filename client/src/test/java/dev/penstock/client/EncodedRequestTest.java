@@ -13,7 +13,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A payload is valid before a change of the partition count and the schema, and after its revert. */
+/**
+ * A payload is valid before a change of the partition count and the schema, and after its revert.
+ */
 class EncodedRequestTest {
   private static final Field METER = new Field("meter", FieldType.STRING, false);
   private static final Frame.Layout REVERTED =
@@ -21,7 +23,15 @@ class EncodedRequestTest {
 
   private final EncodedRequest request =
       new EncodedRequest(
-          1024, 0, new int[0], null, "json", "{\"meter\":\"m\",\"note\":\"a\"}".getBytes(UTF_8), 0, null, null);
+          1024,
+          0,
+          new int[0],
+          null,
+          "json",
+          "{\"meter\":\"m\",\"note\":\"a\"}".getBytes(UTF_8),
+          0,
+          null,
+          null);
 
   @Test
   void failsAPayloadThatHasWaitedAtAnArbitraryPartition() {
@@ -39,9 +49,22 @@ class EncodedRequestTest {
     assertThat(queued.divideRecords(REVERTED).getFirst().sourceRows()).containsExactly(0);
   }
 
-  private static Frame.Layout createLayout(long firstPartitionId, int partitionCount, Field... fields) {
+  private static Frame.Layout createLayout(
+      long firstPartitionId, int partitionCount, Field... fields) {
     return new Frame.Layout(
-        true, 0, Schema.of(fields), "meter", firstPartitionId, Collections.nCopies(partitionCount, "127.0.0.1:1"),
-        List.of(), "cluster", Map.of(), List.of(), 0, List.of(), List.of(), null);
+        true,
+        0,
+        Schema.of(fields),
+        "meter",
+        firstPartitionId,
+        Collections.nCopies(partitionCount, "127.0.0.1:1"),
+        List.of(),
+        "cluster",
+        Map.of(),
+        List.of(),
+        0,
+        List.of(),
+        List.of(),
+        null);
   }
 }

@@ -29,9 +29,7 @@ final class TimestampUnits {
     if (isParquet(oldLogic) && !oldLogic.has(PROPERTY) && !logicJson.equals(old.logicJson())) {
       unit = getUnit(oldSink);
     }
-    return unit == null
-        ? sink
-        : sink.asObject().deepCopy().set(FORMER_UNIT_PROPERTY, unit);
+    return unit == null ? sink : sink.asObject().deepCopy().set(FORMER_UNIT_PROPERTY, unit);
   }
 
   private static boolean isParquet(JsonNode logic) {

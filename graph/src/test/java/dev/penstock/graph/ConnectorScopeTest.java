@@ -96,6 +96,20 @@ class ConnectorScopeTest {
     }
   }
 
+  @Test
+  void retainsTheTimestampUnitOfAStoredLogicThatLacksIt() {
+    String emitter =
+        "{'kind':'emitter','inputs':['in'],'format':'parquet','sink':{'url':'a','timestampUnit':'%s'}}";
+    graph.commit(put("p.in", METERS), put("p.out", emitter.formatted("us")));
+    graph.replaceLogic(
+        "p.out", "{\"kind\":\"emitter\",\"format\":\"parquet\",\"onReject\":\"retry\"}");
+    for (String unit : List.of("ns", "us", "ns")) {
+      assertThat(graph.commit(put("p.out", emitter.formatted(unit))).flowChanges()).hasSize(1);
+      assertThat(graph.getNode("p.out").sink().sinkJson())
+          .contains("\"formerTimestampUnit\":\"us\"");
+    }
+  }
+
   private static Operation putSource(String properties) {
     return put("p.in", "{'source':{" + properties + "," + METERS.substring(1));
   }

@@ -54,7 +54,12 @@ final class ObjectUploader implements AutoCloseable {
   boolean startUploads(List<PendingObject> objects) throws IOException, InterruptedException {
     for (int i = 0; i < objects.size(); i++) {
       PendingObject object = objects.get(i);
-      ObjectBody body = object.encodeBody(session.getProperties().readValue(SinkConnection.FORMER_UNIT_PROPERTY).asString(settings.timestampUnit()));
+      ObjectBody body =
+          object.encodeBody(
+              session
+                  .getProperties()
+                  .readValue(SinkConnection.FORMER_UNIT_PROPERTY)
+                  .asString(settings.timestampUnit()));
       boolean mayContinue =
           i == 0
               ? finishUploads()

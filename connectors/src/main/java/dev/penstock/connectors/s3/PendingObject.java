@@ -30,13 +30,19 @@ final class PendingObject {
       DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmssSSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   /** What the rows of an object have in common. Only line protocol depends on {@code keyFields}. */
-  record Layout(String format, Schema schema, @Nullable KeyFields keyFields, boolean isCorrection, @Nullable String timestampUnit) {
+  record Layout(
+      String format,
+      Schema schema,
+      @Nullable KeyFields keyFields,
+      boolean isCorrection,
+      @Nullable String timestampUnit) {
     static Layout of(Delivery delivery) {
       return new Layout(
           delivery.format(),
           delivery.records().batch().schema(),
           delivery.format().equals("influx") ? delivery.keyFields() : null,
-          delivery.isCorrection(), delivery.timestampUnit());
+          delivery.isCorrection(),
+          delivery.timestampUnit());
     }
   }
 

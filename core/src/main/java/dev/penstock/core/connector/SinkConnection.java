@@ -47,7 +47,9 @@ public interface SinkConnection {
    */
   String FORMER_RESETS_PROPERTY = "formerResetColumns";
 
-  /** The property of a stored S3 sink with the unit for deliveries without a {@code timestampUnit}. */
+  /**
+   * The property of a stored S3 sink with the unit for deliveries without a {@code timestampUnit}.
+   */
   String FORMER_UNIT_PROPERTY = "formerTimestampUnit";
 
   /**
@@ -139,7 +141,8 @@ public interface SinkConnection {
           keyFields,
           isCorrection,
           null,
-          0, null);
+          0,
+          null);
     }
 
     public Delivery(
@@ -170,7 +173,8 @@ public interface SinkConnection {
           keyFields,
           isCorrection,
           pendingCheck,
-          endNumber, timestampUnit);
+          endNumber,
+          timestampUnit);
     }
   }
 

@@ -61,6 +61,20 @@ class PostgresReplayTest {
     assertThat(replay.path("exact").asBoolean()).as("the first row stays").isFalse();
   }
 
+  /** The bad change gives only the record 3 another key, which is that of the record 1. */
+  @Test
+  void replacesARowThatPrecedesTheFirstMovedKey() throws Exception {
+    createTable("preceding", "bigint", "k, slot");
+    long revision = applyPipeline("preceding", "{set: {slot: 'n == 3 ? 1 : n'}}", "k, slot");
+    sendRecords("preceding", "3,2");
+    cluster.applyChange(Map.of("preceding.step", defineJunction("{set: {slot: n}}")));
+
+    assertThat(replayFrom("preceding", revision, false).path("exact").asBoolean()).isFalse();
+
+    String values = readValues("preceding");
+    expectFailure("io6-7", () -> assertThat(values).isEqualTo("1,2,3"));
+  }
+
   @Test
   void retractsARowThatOnlyTheBadChangeWrote() throws Exception {
     createTable("extra", "bigint", "k, slot");

@@ -923,7 +923,8 @@ class PostgresSinkTest {
             null,
             isCorrection,
             isReplay ? hasPendingOriginals::get : null,
-            0));
+            0,
+            null));
     return outcome;
   }
 
