@@ -1,5 +1,6 @@
 package dev.penstock.testing.connector;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -78,6 +79,30 @@ class PostgresSharedRowTest {
     cluster.post("/v1/nodes/active.lows/resume");
 
     waitUntil(() -> assertThat(readRow("active")).isEqualTo("190 true"));
+  }
+
+  /** With {@code schema}, the new emitter has another destination, and waits for no backlog. */
+  @Test
+  void setsAFieldFromTheBacklogOfARemovedEmitter() throws Exception {
+    server.execute(
+        "CREATE TABLE removed (_id text, k text UNIQUE, volts bigint CONSTRAINT blocker CHECK (volts IS NULL), sag boolean)");
+    cluster.applyChange(
+        Map.of(
+            "removed.in", defineIngestor(1),
+            "removed.key", defineJunction("{drop: [volts]}"),
+            "removed.all", defineEmitter("removed", "in")));
+    sendRecord("removed", 1, 190);
+    JsonNode narrow = defineEmitter("removed", "key");
+    narrow.withObject("/sink").put("schema", "public");
+    long revision = cluster.applyChange(List.of("removed.all"), Map.of("removed.narrow", narrow));
+    sendRecord("removed", 2, 230);
+    waitUntil(() -> assertThat(readRow("removed")).isNotNull());
+
+    server.execute("ALTER TABLE removed DROP CONSTRAINT blocker");
+
+    cluster.waitUntilRetired(revision);
+    String row = readRow("removed");
+    expectFailure("io11-7", () -> assertThat(row).isEqualTo("190"));
   }
 
   private void applyPipeline(String name, String narrowSteps) throws Exception {
