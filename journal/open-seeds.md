@@ -22,5 +22,5 @@ Seeds shift between commits, so each reproduces only at its own. No checker was 
 | --- | --- |
 | `50c5e9dc`, `streams`, 5542755 | A sorted record follows a newer one. Its history was not read. |
 | `5e22330a`, `rollingStreams`, 9100069 | A sorted record follows a newer one, after a change removes a junction behind three parallel sorts and one of the sink's two emitters. The sink has paths through and around each sort, so `allowReorder` has set P8 aside. The checker also requires a drain or a move of keys. It was not changed. |
-| `5e22330a`, `replays`, 9100024 and 9100035 | A replay through a window and a state is refused, because no log stores whether a window left before an edit. Both runs have faults, and [the manual](../docs/replay.md#exact-replays) allows that refusal once a failover has lost the window's report. That loss was not confirmed, and the checker, which allows no such refusal, was not changed. |
+| `5e22330a`, `replays`, 9100024 and 9100035 | A replay through a window and a state is refused, because no log stores whether a window left before an edit. [The manual](../docs/replay.md#exact-replays) allows that refusal if only some idle windows had left, or a failover has lost the window's report. Neither was confirmed, and the checker, which allows no such refusal, was not changed. |
 | `899f9f06`, `streams`, 5684615 | P5, without a fault: split windows of revision 1 hold records of revision 2, after a change that only reorders the inputs of a junction between two windows. |
