@@ -223,13 +223,19 @@ final class ReplayRunner {
             context.requireReplayable();
           }
           context.gaps.addAll(reported.notes());
+          if (replay.hasState() && reported.verification() == null) {
+            context.gaps.add(
+                "The replay has installed its state before release 0.5.0, so it has not checked the history of that state");
+          }
           return context;
         });
   }
 
   private void replayWithoutState(ReplayContext context) {
     Redelivery.requireStateless(context.listNodes());
-    Replay steps = new Replay(context, redelivery, start.next());
+    // Release 0.4.0 has stored no range of later corrections, and can have overwritten some.
+    boolean startsAgain = start.verification() == null && LaterCorrections.isNeeded(context);
+    Replay steps = new Replay(context, redelivery, startsAgain ? null : start.next());
     steps.countSurplus(maxStateBytes);
     try {
       runSteps(context, steps);

@@ -121,8 +121,64 @@ final class ReplayLeaseTest {
   void finishesAReplayThatWasStoredWithoutAVerification() {
     createCounter();
     ReplayJob planned = planReplay(cluster, "former", ReplayRequest.UNLIMITED, true, false);
-    ReplayPart part = planned.parts().getFirst();
 
+    submitWithoutVerification(planned, planned.parts().getFirst().next());
+
+    assertThat(getReplay("former").state()).isEqualTo(ReplayJob.State.DONE);
+    assertThat(getReplay("former").parts().getFirst().counts().outputCount()).isEqualTo(2);
+  }
+
+  /** Release 0.4.0 stored only the range itself, and no range of later corrections. */
+  @Test
+  void keepsALaterInfluxCorrectionInAReplayThatWasStoredWithoutAVerification() {
+    createPointPipeline();
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.applyChange(List.of(createJunction(2)));
+    cluster.appendRecords("p.in", List.of("k"));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    String correctionId = cluster.getOutputs().getLast().id();
+    ReplayJob planned = planReplay(cluster, "former", 1, 2, ReplayRequest.UNLIMITED, false, false);
+    String next = planned.parts().getFirst().next();
+
+    submitWithoutVerification(planned, next.substring(0, next.lastIndexOf('_')));
+
+    assertThat(getReplay("former").state()).isEqualTo(ReplayJob.State.DONE);
+    assertThat(getLatestValues().values()).containsOnly(2L);
+    assertThat(cluster.getOutputs().getLast().id()).isEqualTo(correctionId);
+  }
+
+  /** The correction of the last point arrives before the replay has reached that point. */
+  @Test
+  void keepsAnInfluxCorrectionThatArrivesDuringAReplayWithoutAnEnd() {
+    createPointPipeline();
+    cluster.appendRecords("p.in", IntStream.range(0, 20).mapToObj(index -> "k" + index).toList());
+    cluster.applyChange(List.of(createJunction(2)));
+    startReplay("open", 2, false);
+    cluster.appendRecords("p.in", List.of("k19"));
+    cluster.simulation.runFor(Duration.ofSeconds(30));
+
+    List<String> ids =
+        cluster.getOutputs().stream()
+            .filter(output -> "k19".equals(output.fields().get("key")))
+            .map(RunHistory.Output::id)
+            .toList();
+    assertThat(getReplay("open").state()).isEqualTo(ReplayJob.State.DONE);
+    expectFailure("ops11-4", () -> assertThat(ids.getLast()).isNotEqualTo(ids.getFirst()));
+  }
+
+  private void createPointPipeline() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", "'partitions': 1, " + INGESTOR),
+            createJunction(1),
+            createNode(
+                "p.out",
+                "data-1",
+                "'kind': 'emitter', 'inputs': ['step'], 'format': 'influx', 'tags': [], 'sink': {'destination': 0}")));
+  }
+
+  private void submitWithoutVerification(ReplayJob planned, String next) {
+    ReplayPart part = planned.parts().getFirst();
     submitReplay(
         cluster,
         planned.withParts(
@@ -131,7 +187,7 @@ final class ReplayLeaseTest {
                 new ReplayPart(
                     part.server(),
                     part.phase(),
-                    part.next(),
+                    next,
                     1,
                     part.counts(),
                     List.of(),
@@ -139,9 +195,6 @@ final class ReplayLeaseTest {
                     null,
                     null))));
     cluster.simulation.runFor(Duration.ofSeconds(20));
-
-    assertThat(getReplay("former").state()).isEqualTo(ReplayJob.State.DONE);
-    assertThat(getReplay("former").parts().getFirst().counts().outputCount()).isEqualTo(2);
   }
 
   private void createCounter() {
@@ -234,13 +287,15 @@ final class ReplayLeaseTest {
       long recordsPerSecond,
       boolean rebuildsState,
       boolean installsState) {
-    return planReplay(cluster, replayId, 1, recordsPerSecond, rebuildsState, installsState);
+    return planReplay(
+        cluster, replayId, 1, Long.MAX_VALUE, recordsPerSecond, rebuildsState, installsState);
   }
 
   static ReplayJob planReplay(
       ScriptedCluster cluster,
       String replayId,
       long fromRevision,
+      long beforeRevision,
       long recordsPerSecond,
       boolean rebuildsState,
       boolean installsState) {
@@ -257,7 +312,7 @@ final class ReplayLeaseTest {
                           flows.revision(),
                           fromRevision,
                           0,
-                          Long.MAX_VALUE,
+                          beforeRevision,
                           false,
                           recordsPerSecond,
                           null,

@@ -167,9 +167,38 @@ final class ReplayTimingTest {
     assertRefused(runReplay(1), "released by time");
   }
 
-  /** Only the junction from before the upgrade formats a null; a later one fails on it. */
   @Test
   void warmsUpWithTheFunctionsOfAnEarlierRelease() {
+    upgradeLabels();
+    cluster.applyChange(List.of(createCounter("true"), createEmitter()));
+    cluster.appendTimes("p.in", 1, 2);
+    cluster.applyChange(List.of(createCounter("false")));
+    cluster.appendTimes("p.in", 3);
+    cluster.applyChange(List.of(createCounter("size(key) > 0")));
+
+    assertExact(runReplay(3));
+
+    assertThat(getLatestValues("n")).containsExactly(1L, 2L, 3L);
+  }
+
+  /** The delivered window has the id of the second record, because the first was dropped. */
+  @Test
+  void findsTheIdOfAWindowWithTheFunctionsOfAnEarlierRelease() {
+    upgradeLabels();
+    cluster.applyChange(
+        List.of(
+            createJunction("p.step", "'labels'", "{'filter': 'int(time) > 1'}, " + WINDOW),
+            createEmitter()));
+    cluster.appendTimes("p.in", 1, 2);
+    cluster.applyChange(List.of(createJunction("p.step", "'labels'", PASS + ", " + WINDOW)));
+
+    assertExact(runReplay(2));
+
+    assertThat(getLatestValues("recordCount")).containsExactly(2L);
+  }
+
+  /** Adds a junction that formats a null, on which one from after the upgrade fails. */
+  private void upgradeLabels() {
     cluster.members.maxExpressionVersion = ExpressionVersion.NULL_AWARE;
     restartServers();
     cluster.applyChange(
@@ -181,15 +210,6 @@ final class ReplayTimingTest {
                 "{'set': {'note': 'size(key) > 1 ? key : null'}}, {'set': {'label': '\\'%s\\'.format([note])'}}")));
     cluster.members.maxExpressionVersion = Integer.MAX_VALUE;
     restartServers();
-    cluster.applyChange(List.of(createCounter("true"), createEmitter()));
-    cluster.appendTimes("p.in", 1, 2);
-    cluster.applyChange(List.of(createCounter("false")));
-    cluster.appendTimes("p.in", 3);
-    cluster.applyChange(List.of(createCounter("size(key) > 0")));
-
-    assertExact(runReplay(3));
-
-    assertThat(getLatestValues("n")).containsExactly(1L, 2L, 3L);
   }
 
   private void restartServers() {
@@ -211,7 +231,7 @@ final class ReplayTimingTest {
     ReplayLeaseTest.submitReplay(
         cluster,
         ReplayLeaseTest.planReplay(
-            cluster, replayId, fromRevision, ReplayRequest.UNLIMITED, true, false));
+            cluster, replayId, fromRevision, Long.MAX_VALUE, ReplayRequest.UNLIMITED, true, false));
     cluster.simulation.runFor(Duration.ofSeconds(30));
     return cluster.members.await(member -> member.control().getJobs().getReplay(replayId));
   }
