@@ -7,6 +7,8 @@
 **Fix.** The rule is that a removed source has the progress of the moment of its removal. Before another source starts, the partition stores a snapshot (`ProgressSnapshots`):
 a copy of the positions, and the end of each ring of hashes. Both the successor and the final acknowledgement read that.
 
+A test of that fix (io12-2) showed that progress also enters by the merge of a predecessor's, so the snapshot precedes that too (`passesOnNoIdentityThatTheIngestorHasInheritedSince`).
+
 **Rejected.** Passing on no identities would give unacknowledged messages second ids. Delaying the next source would stop it for as long as a former broker is down.
 
 **Test.** `RemovedSourceTest.passesOnNoIdentityThatTheIngestorHasReadUnderItsNextClientId`.

@@ -136,7 +136,7 @@ public final class SourceHandover {
     }
   }
 
-  /** Must precede each start of a source that appends to {@code log}. */
+  /** Must precede the progress of any other source in {@code log}: its start, or its merge. */
   void storeSnapshots(ServingLog log) {
     LogWriter writer = log.getWriter();
     List<StateUpdate> updates =
@@ -192,6 +192,7 @@ public final class SourceHandover {
       hasState = true;
       timer.cancel();
       if (source.hasSuccessor()) {
+        storeSnapshots(log);
         SourceState state = writer.getState().getPartition().getSource();
         writer.appendUpdates(
             state.createMerge(

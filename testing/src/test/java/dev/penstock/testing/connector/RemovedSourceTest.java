@@ -129,6 +129,33 @@ class RemovedSourceTest {
   }
 
   @Test
+  void passesOnNoIdentityThatTheIngestorHasInheritedSince() throws Exception {
+    String name = "heir";
+    appendMessagesAndKillBroker(name, "5");
+    cluster.applyChange(Map.of(name + ".in", createIngestor(Map.of())));
+    Map<String, Object> source = new HashMap<>(createSource(name, "5"));
+    source.put("clientId", "donorClient");
+    cluster.applyChange(createNodes("donor", source));
+    int logLength = broker.readLog().length();
+    broker.start();
+    waitUntil(() ->
+        assertThat(broker.readLog().substring(logLength))
+            .contains(name + " disconnected", "donorClient 1 " + name));
+    broker.publishMessages(name, List.of(ExternalServer.encodeReading(MESSAGE_COUNT)));
+    waitUntil(() -> assertThat(sink.getValues("donor", "number")).contains((long) MESSAGE_COUNT));
+    cluster.applyChange(
+        List.of("donor.out", "donor.in"), Map.of(name + ".in", createIngestor(source)));
+    broker.publishMessages(name, List.of(ExternalServer.encodeReading(MESSAGE_COUNT + 1)));
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).contains(MESSAGE_COUNT + 1L));
+
+    cluster.applyChange(createNodes("last", createSource(name, "5")));
+
+    waitUntil(() -> assertThat(sink.getValues("last", "number")).contains(MESSAGE_COUNT + 1L));
+    assertThat(sink.getValues("last", "number"))
+        .containsExactly((long) MESSAGE_COUNT, MESSAGE_COUNT + 1L);
+  }
+
+  @Test
   void reportsTheCauseUntilAnOperatorAbandonsTheSource() throws Exception {
     String name = "abandoned";
     appendMessagesAndKillBroker(name, "5");
