@@ -4,6 +4,8 @@
 
 **Cause.** A [lineage](io5-4-send-after-a-rename.md) always ended with the earlier periods of its id, also those that a renamed ingestor had taken with it.
 
-**Fix.** An ingestor that is renamed to an id does not continue the periods that have left it. A new ingestor of that id still does, as it also gets the receipts.
+**Fix.** A renamed ingestor continues only its own periods. A new ingestor of that id still continues the id's, as it also gets the receipts.
+The first fix left out only the periods that another lineage listed, and a test of it (io12-1) showed the same for a deleted ingestor.
+The bare new id stays in the lineage for the `send` of 0.4.0, unless the history has another node of that id. So an id whose deletion has left the history still passes its checkpoint on.
 
-**Tests.** `LineageTableTest`, for two changes and for one.
+**Tests.** `LineageTableTest`, for two changes and for one, and `ResendTest.sendsAFileToAnIngestorThatIsRenamedToTheIdOfADeletedOne`.

@@ -106,12 +106,17 @@ public final class ChangeHistory {
 
   /** Returns whether a retained change has edited the node. It scans the history from its end. */
   public boolean hasEditedNode(String nodeId) {
-    return streamDiffs(nodeId).findAny().isPresent();
+    return hasEditedNode(nodeId, Long.MAX_VALUE);
+  }
+
+  boolean hasEditedNode(String nodeId, long beforeRevision) {
+    return streamDiffs(beforeRevision).anyMatch(diff -> diff.node().equals(nodeId));
   }
 
   /** Returns whether the node had this definition in an earlier retained revision. */
   public boolean hasDefinition(String nodeId, String definitionJson) {
-    return streamDiffs(nodeId).anyMatch(diff -> definitionJson.equals(diff.beforeJson()));
+    return streamDiffs(Long.MAX_VALUE)
+        .anyMatch(diff -> diff.node().equals(nodeId) && definitionJson.equals(diff.beforeJson()));
   }
 
   /** Returns, by node id, the puts whose definitions are those of an earlier retained revision. */
@@ -124,7 +129,7 @@ public final class ChangeHistory {
     }
     Map<String, Restoration> restorations = new HashMap<>();
     Set<String> addedIds = new HashSet<>();
-    streamDiffs()
+    streamDiffs(Long.MAX_VALUE)
         .forEachOrdered(diff -> {
           String nodeId = diff.node();
           String definition = definitions.get(nodeId);
@@ -139,12 +144,8 @@ public final class ChangeHistory {
     return restorations;
   }
 
-  private Stream<PlanSummary.NodeDiff> streamDiffs(String nodeId) {
-    return streamDiffs().filter(diff -> diff.node().equals(nodeId));
-  }
-
-  private Stream<PlanSummary.NodeDiff> streamDiffs() {
-    return streamCommittedBefore(Long.MAX_VALUE)
+  private Stream<PlanSummary.NodeDiff> streamDiffs(long beforeRevision) {
+    return streamCommittedBefore(beforeRevision)
         .flatMap(change -> Objects.requireNonNull(change.view().plan()).diff().stream());
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,42 +31,29 @@ public final class LineageTable {
     return lineage == null ? List.of(ingestorId) : lineage.periods();
   }
 
-  /** Applies all renames of one change to the lineages from before it. */
-  void addRenames(Map<String, String> formerIdsById, long revision) {
+  /**
+   * Applies all renames of one change to the lineages from before it. A renamed ingestor continues
+   * only its own periods. If its new id has had no other node, it also gets that id's first period,
+   * under which the {@code send} of release 0.4.0 stores its progress.
+   */
+  void addRenames(Map<String, String> formerIdsById, long revision, Predicate<String> wasIdUsed) {
     Map<String, List<String>> inheritedById = new TreeMap<>();
-    formerIdsById.values().forEach(formerId -> inheritedById.put(formerId, List.of()));
+    formerIdsById.values().forEach(formerId -> inheritedById.put(formerId, listPeriods(formerId)));
     formerIdsById.forEach((ingestorId, formerId) -> {
       List<String> inherited = new ArrayList<>(listPeriods(formerId));
-      if (inheritedById.containsKey(ingestorId)) {
-        // An empty period shows that another ingestor has had this id, as after two changes.
-        inherited.add(ingestorId + "#" + revision + "-");
-      }
+      boolean isReused = lineagesById.containsKey(ingestorId) || wasIdUsed.test(ingestorId);
+      // An empty period shows that another ingestor has had this id.
+      inherited.add(isReused ? ingestorId + "#" + revision + "-" : ingestorId);
       inheritedById.put(ingestorId, inherited);
     });
-    List<Lineage> lineages = new ArrayList<>();
-    inheritedById.forEach((ingestorId, inherited) -> {
-      List<String> earlier = new ArrayList<>(listPeriods(ingestorId));
-      if (formerIdsById.containsKey(ingestorId)) {
-        earlier.removeIf(period ->
-            formerIdsById.containsValue(ingestorId) || isListedByAnother(ingestorId, period));
-      }
-      lineages.add(
-          new Lineage(
-              ingestorId,
-              Stream.of(List.of(ingestorId + "#" + revision), inherited, earlier)
-                  .flatMap(List::stream)
-                  .distinct()
-                  .limit(MAX_PERIOD_COUNT)
-                  .toList()));
-    });
-    lineages.forEach(this::putLineage);
-  }
-
-  /** Such a period has left {@code ingestorId} with the ingestor that was renamed from it. */
-  private boolean isListedByAnother(String ingestorId, String period) {
-    return lineagesById.values().stream()
-        .anyMatch(
-            other -> !other.ingestorId().equals(ingestorId) && other.periods().contains(period));
+    inheritedById.forEach((ingestorId, inherited) ->
+        putLineage(
+            new Lineage(
+                ingestorId,
+                Stream.concat(Stream.of(ingestorId + "#" + revision), inherited.stream())
+                    .distinct()
+                    .limit(MAX_PERIOD_COUNT)
+                    .toList())));
   }
 
   void putLineage(Lineage lineage) {

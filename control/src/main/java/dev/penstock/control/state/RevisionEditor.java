@@ -124,7 +124,10 @@ final class RevisionEditor {
           GraphNode node = state.graph.findNode(nodeId);
           return node == null || node.kind() != NodeKind.INGESTOR;
         });
-    state.lineages.addRenames(ingestorRenames, revision);
+    state.lineages.addRenames(
+        ingestorRenames,
+        revision,
+        id -> planned.before().findNode(id) != null || state.history.hasEditedNode(id, revision));
     if (commit.keepsReceipts()) {
       edit.removedNodeKeys()
           .forEach(key ->

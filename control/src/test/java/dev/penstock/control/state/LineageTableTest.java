@@ -11,10 +11,11 @@ class LineageTableTest {
 
   @Test
   void givesEachIngestorItsOwnPeriodsWhenOneChangeUndoesTwoRenames() {
-    lineages.addRenames(Map.of("legacy", "meters"), 2);
-    lineages.addRenames(Map.of("meters", "next"), 3);
+    lineages.addRenames(Map.of("legacy", "meters"), 2, "meters"::equals);
+    lineages.addRenames(Map.of("meters", "next"), 3, "meters"::equals);
 
-    lineages.addRenames(new TreeMap<>(Map.of("meters", "legacy", "next", "meters")), 4);
+    lineages.addRenames(
+        new TreeMap<>(Map.of("meters", "legacy", "next", "meters")), 4, "meters"::equals);
 
     assertThat(lineages.listPeriods("meters")).startsWith("meters#4", "legacy#2", "meters");
     assertThat(lineages.listPeriods("next"))
@@ -24,16 +25,16 @@ class LineageTableTest {
 
   @Test
   void leavesThePeriodsOfARenamedIngestorToItWhenAnotherIsRenamedToItsId() {
-    lineages.addRenames(Map.of("retired", "meters"), 2);
+    lineages.addRenames(Map.of("retired", "meters"), 2, "meters"::equals);
 
-    lineages.addRenames(Map.of("meters", "trial"), 3);
+    lineages.addRenames(Map.of("meters", "trial"), 3, "meters"::equals);
 
-    assertThat(lineages.listPeriods("meters")).containsExactly("meters#3", "trial", "meters#2");
+    assertThat(lineages.listPeriods("meters")).containsExactly("meters#3", "trial", "meters#3-");
   }
 
   @Test
   void leavesThemToItWhenOneChangeRenamesBoth() {
-    lineages.addRenames(Map.of("retired", "meters", "meters", "trial"), 2);
+    lineages.addRenames(Map.of("retired", "meters", "meters", "trial"), 2, "meters"::equals);
 
     assertThat(lineages.listPeriods("meters")).contains("trial").doesNotContain("meters");
     assertThat(lineages.listPeriods("retired")).contains("meters").doesNotContain("trial");

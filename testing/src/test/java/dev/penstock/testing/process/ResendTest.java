@@ -84,6 +84,22 @@ final class ResendTest extends ClusterFixture {
   }
 
   @Test
+  void sendsAFileToAnIngestorThatIsRenamedToTheIdOfADeletedOne(@TempDir Path directory)
+      throws IOException {
+    createChange().putNode("reused.meters", INGESTOR).putNode("reused.trial", INGESTOR).commit();
+    Path file = Files.writeString(directory.resolve("readings.csv"), "site\n" + "S\n".repeat(100));
+    runOn(cluster, "send", "reused.meters", file, "--state-dir", directory);
+    createChange().deleteNode("reused.meters").commit();
+    createChange()
+        .deleteNode("reused.trial")
+        .putNode("reused.meters", INGESTOR + ", renamedFrom: trial")
+        .commit();
+
+    assertThat(runOn(cluster, "send", "reused.meters", file, "--state-dir", directory))
+        .contains("Sent 100 records");
+  }
+
+  @Test
   void storesTheRequestsThatARetryOvertakesAfterARestore(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     createChange().putNode("restored.in", INGESTOR + ", partitions: 3").commit();
