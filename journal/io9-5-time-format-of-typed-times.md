@@ -12,7 +12,9 @@
 
 **Failed attempt.** Reading RFC 3339 text before the pattern, as the manual said. An independent test of that fix (ops10-1) showed that it silently moved the times of stored ingestors whose devices put a `Z` on local times.
 
-**Second fix.** A pattern with nine fraction digits and a literal `Z` still matched, so a typed instant now ends in `+00:00`. The Python client writes a `datetime` in that form too, because a pattern with the day before the month had matched it.
-The tests are a further case of the first, and `test_sends_a_datetime_that_the_time_format_does_not_match`. A `datetime` for a `string` field now has nine fraction digits too.
+**Second fix.** A pattern with nine fraction digits and a literal `Z` still matched, so a typed instant now ends in `+00:00`. A further case of the first test shows it.
 
-**Remains.** A pattern that has the year, day and month in that order, and also nine fraction digits, still matches. A `google.type.Date` that fails the pattern is a dead letter.
+**Reverted.** The Python client wrote a `datetime` in that form too. A review showed that this changed the text in a `string` field, and so the keys and upserted rows of a source that updates its client.
+The client does not know the schema, so a fix needs a type marker in the request. `test_sends_a_datetime_for_a_string_field_in_iso_format` pins the text of 0.4.0.
+
+**Remains.** A pattern that has the year, day and month in that order matches a Python `datetime`: `test_sends_a_datetime_that_the_time_format_does_not_match` is the expected failure. With nine fraction digits, it matches a transcoded time. A `google.type.Date` that fails the pattern is a dead letter.

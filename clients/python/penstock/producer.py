@@ -182,9 +182,7 @@ def _encode_value(value: object) -> str:
         raise TypeError(f"Unsupported type in a record: value={value!r}")
     if value.utcoffset() is None:
         raise ValueError(f"Expected a datetime with a time zone: value={value!r}")
-    # With nine fraction digits, an ingestor's timeFormat for texts does not match it.
-    text = value.astimezone(timezone.utc).isoformat(timespec="microseconds")
-    return text.replace("+", "000+")
+    return value.astimezone(timezone.utc).isoformat()
 
 
 def _get_detail(body: bytes) -> str:

@@ -109,6 +109,16 @@ class ClusterTest(unittest.TestCase):
         }
         self.assertEqual(self.take_record(), Record(receipt.id, receipt.revision, expected))
 
+    def test_sends_a_datetime_for_a_string_field_in_iso_format(self) -> None:
+        self.create_pipeline()
+        times = [datetime(2026, 3, 2, 17, 30, 0, micros, timezone.utc) for micros in (0, 250_000)]
+        self.open_producer().send_records([{"meter": time} for time in times])
+        self.assertEqual(
+            [self.take_record().fields["meter"] for _ in times],
+            ["2026-03-02T17:30:00+00:00", "2026-03-02T17:30:00.250000+00:00"],
+        )
+
+    @unittest.expectedFailure  # io9-5
     def test_sends_a_datetime_that_the_time_format_does_not_match(self) -> None:
         self.create_pipeline("yyyy-dd-MM'T'HH:mm:ssXXX")
         time = datetime(2026, 3, 2, 17, 30, tzinfo=timezone.utc)
