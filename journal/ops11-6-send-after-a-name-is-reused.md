@@ -8,4 +8,6 @@
 The first fix left out only the periods that another lineage listed, and a test of it (io12-1) showed the same for a deleted ingestor.
 The bare new id stays in the lineage for the `send` of 0.4.0, unless the history has another node of that id. So an id whose deletion has left the history still passes its checkpoint on.
 
+The second fix dropped the deleted ingestor's lineage, so after a rollback `send` repeated its file (io12-5). A displaced lineage is now kept, and returns to the id when the renamed ingestor leaves it.
+
 **Tests.** `LineageTableTest`, for two changes and for one, and `ResendTest.sendsAFileToAnIngestorThatIsRenamedToTheIdOfADeletedOne`.

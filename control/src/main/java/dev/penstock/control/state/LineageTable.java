@@ -1,6 +1,7 @@
 package dev.penstock.control.state;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,14 +39,24 @@ public final class LineageTable {
    */
   void addRenames(Map<String, String> formerIdsById, long revision, Predicate<String> wasIdUsed) {
     Map<String, List<String>> inheritedById = new TreeMap<>();
-    formerIdsById.values().forEach(formerId -> inheritedById.put(formerId, listPeriods(formerId)));
-    formerIdsById.forEach((ingestorId, formerId) -> {
-      List<String> inherited = new ArrayList<>(listPeriods(formerId));
-      boolean isReused = lineagesById.containsKey(ingestorId) || wasIdUsed.test(ingestorId);
-      // An empty period shows that another ingestor has had this id.
-      inherited.add(isReused ? ingestorId + "#" + revision + "-" : ingestorId);
-      inheritedById.put(ingestorId, inherited);
-    });
+    formerIdsById.values().forEach(id -> inheritedById.put(id, listRemainingPeriods(id)));
+    new TreeMap<>(formerIdsById)
+        .forEach((ingestorId, formerId) -> {
+          List<String> inherited = new ArrayList<>(listPeriods(formerId));
+          if (lineagesById.containsKey(ingestorId) || wasIdUsed.test(ingestorId)) {
+            // An empty period shows that another ingestor has had this id, and names its lineage.
+            String emptyPeriod = ingestorId + "#" + revision + "-";
+            List<String> displaced =
+                inheritedById.getOrDefault(ingestorId, listPeriods(ingestorId));
+            if (Collections.disjoint(displaced, inherited)) {
+              putLineage(new Lineage(emptyPeriod, displaced));
+            }
+            inherited.add(emptyPeriod);
+          } else {
+            inherited.add(ingestorId);
+          }
+          inheritedById.put(ingestorId, inherited);
+        });
     inheritedById.forEach((ingestorId, inherited) ->
         putLineage(
             new Lineage(
@@ -54,6 +65,20 @@ public final class LineageTable {
                     .distinct()
                     .limit(MAX_PERIOD_COUNT)
                     .toList())));
+  }
+
+  /**
+   * Returns what the next ingestor of an id continues once the present one is renamed. If that one
+   * has displaced another's lineage, a rollback can restore the other.
+   */
+  private List<String> listRemainingPeriods(String ingestorId) {
+    List<String> periods = listPeriods(ingestorId);
+    return periods.reversed().stream()
+        .filter(period -> period.startsWith(ingestorId + "#") && period.endsWith("-"))
+        .findFirst()
+        .map(lineagesById::get)
+        .map(Lineage::periods)
+        .orElse(periods);
   }
 
   void putLineage(Lineage lineage) {

@@ -39,4 +39,24 @@ class LineageTableTest {
     assertThat(lineages.listPeriods("meters")).contains("trial").doesNotContain("meters");
     assertThat(lineages.listPeriods("retired")).contains("meters").doesNotContain("trial");
   }
+
+  @Test
+  void givesAnIdItsFormerPeriodsWhenTheIngestorThatTookItLeaves() {
+    lineages.addRenames(Map.of("meters", "trial"), 3, "meters"::equals);
+
+    lineages.addRenames(Map.of("trial", "meters"), 4, _ -> true);
+
+    assertThat(lineages.listPeriods("meters")).containsExactly("meters#4", "meters");
+    assertThat(lineages.listPeriods("trial")).startsWith("trial#4", "meters#3", "trial");
+  }
+
+  @Test
+  void leavesTheLatestPeriodsToAnIdToWhichItsIngestorHadReturned() {
+    lineages.addRenames(Map.of("legacy", "meters"), 2, "meters"::equals);
+    lineages.addRenames(Map.of("meters", "legacy"), 3, _ -> true);
+
+    lineages.addRenames(Map.of("next", "meters"), 4, "meters"::equals);
+
+    assertThat(lineages.listPeriods("meters")).startsWith("meters#4", "meters#3", "legacy#2");
+  }
 }
