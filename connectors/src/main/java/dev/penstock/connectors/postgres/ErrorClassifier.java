@@ -8,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
@@ -20,6 +21,20 @@ final class ErrorClassifier {
    * assertions and exceptions.
    */
   private static final String REJECTION_STATES = "2[0-3]...|44000|54000|P0...";
+
+  /**
+   * These raise the code of an oversized row at a limit of the server or the table: the wraparound
+   * of transaction or multixact ids, a relation's maximum size, and a full NOTIFY queue.
+   */
+  private static final List<String> SERVER_LIMIT_ROUTINES =
+      List.of(
+          "GetNewTransactionId",
+          "GetNewMultiXactId",
+          "mdextend",
+          "mdzeroextend",
+          "ExtendBufferedRelShared",
+          "ExtendBufferedRelLocal",
+          "PreCommit_Notify");
 
   /** What the input functions of types such as ltree, hstore and tsvector raise. */
   private static final String INPUT_SYNTAX_STATES = "42601|42622|XX000";
@@ -124,6 +139,9 @@ final class ErrorClassifier {
 
   /** Returns whether {@code error} is of a kind that a record can cause. */
   static boolean isDataError(SQLException error) {
+    if (SERVER_LIMIT_ROUTINES.stream().anyMatch(routine -> isRaisedBy(error, routine))) {
+      return false;
+    }
     String state = String.valueOf(error.getSQLState());
     return (state.matches(REJECTION_STATES) && !state.equals(EXHAUSTED_SEQUENCE_STATE))
         || (state.matches(INPUT_SYNTAX_STATES) && isRaisedForCopiedRow(error))

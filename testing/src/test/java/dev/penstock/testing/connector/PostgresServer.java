@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -73,6 +74,29 @@ final class PostgresServer extends ExternalServer {
         Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  /**
+   * Restarts the server about 2,000 transaction ids before the wraparound limit of PostgreSQL 14
+   * and later. A table without its file keeps the emergency vacuum from raising that limit.
+   */
+  void restartNearWraparound() throws Exception {
+    execute("CREATE TABLE unfrozen AS SELECT 1");
+    execute(
+        "UPDATE pg_class SET relfrozenxid = datfrozenxid FROM pg_database WHERE relname = 'unfrozen' AND datname = 'postgres'");
+    execute("CHECKPOINT");
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT pg_relation_filepath('unfrozen')")) {
+      row.next();
+      Files.delete(directory.resolve("data").resolve(row.getString(1)));
+    }
+    stop();
+    long nextTransactionId = (1L << 31) - 3_001_000;
+    String statusSegment = "of=data/pg_xact/%04X".formatted(nextTransactionId >> 20);
+    runProgram(createUserCommand("dd", "if=/dev/zero", statusSegment, "bs=8192", "count=32"));
+    runProgram(createUserCommand("pg_resetwal", "-f", "-x" + nextTransactionId, "data"));
+    start();
   }
 
   Map<String, Object> createSink(String table) {

@@ -3,6 +3,7 @@ package dev.penstock.testing.connector;
 import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.penstock.client.protocol.Codecs;
@@ -18,6 +19,7 @@ import dev.penstock.core.data.Records;
 import dev.penstock.core.data.Schema;
 import dev.penstock.core.format.DecodeOptions;
 import java.io.StringReader;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -253,6 +255,42 @@ class PostgresSinkTest {
     assertThat(outcome.get()).hasSize(1);
     sink.close();
     assertThat(countRows("broken")).isEqualTo(3);
+  }
+
+  /** The error has the code of an oversized row, and occurs on an open connection. */
+  @Test
+  void holdsBackRecordsAtTheWraparoundLimit() throws Exception {
+    PostgresServer sharedServer = server;
+    try (PostgresServer exhausted = new PostgresServer()) {
+      server = exhausted;
+      server.execute("CREATE TABLE wrapped (_id text UNIQUE, value bigint)");
+      server.restartNearWraparound();
+      SinkConnection sink = openSink("wrapped");
+      assertThat(sendValues(sink, "int", "1").get()).isEmpty();
+      assertThatThrownBy(() ->
+              server.execute(
+                  "DO $$ BEGIN SET client_min_messages TO error; LOOP PERFORM txid_current(); COMMIT; END LOOP; END $$"))
+          .hasMessageContaining("wraparound");
+
+      var outcome = sendValues(sink, "int", "2", "3");
+
+      waitUntil(() -> assertThat(outcome.isDone() || sink.getError() != null).isTrue());
+      assertThat(outcome).isNotDone();
+      waitUntil(() -> assertThat(sink.getError()).contains("wraparound"));
+      sink.close();
+    } finally {
+      server = sharedServer;
+    }
+  }
+
+  @Test
+  void rejectsAValueThatIsTooLargeForItsIndex() throws Exception {
+    server.execute("CREATE TABLE indexed (_id text UNIQUE, value text UNIQUE)");
+    SinkConnection sink = openSink("indexed");
+    String largeValue = "\"" + new BigInteger(100_000, new Random(1)).toString(36) + "\"";
+    assertThat(sendValues(sink, "string", "\"a\"", largeValue).get()).hasSize(1);
+    sink.close();
+    assertThat(countRows("indexed")).isEqualTo(1);
   }
 
   /** The default fails only on its first evaluation, like one that is repaired just after it. */
