@@ -5,6 +5,7 @@ import com.google.common.graph.Traverser;
 import dev.penstock.core.data.Field;
 import dev.penstock.core.data.FieldType;
 import dev.penstock.core.data.Schema;
+import dev.penstock.core.format.Formats;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -26,6 +27,9 @@ final class PointTags {
   private static final Set<FieldType> TAG_TYPES =
       Set.of(FieldType.STRING, FieldType.INT, FieldType.BOOL);
   private static final List<String> WINDOW_FIELDS = List.of("recordCount", "partial");
+
+  /** Stands for the timestamp of a line whose schema has no event time. */
+  private static final String INGEST_TIME = "_ingestTime";
 
   private PointTags() {}
 
@@ -57,6 +61,9 @@ final class PointTags {
       }
     }
     GraphNode oldWriter = old != null && writesPoints(old) ? old : null;
+    if (oldWriter != null) {
+      checkTimeField(graph, emitter, oldWriter.inputSchema(), problems);
+    }
     // An emitter's first 'tags' decides on all the fields that it has then.
     if (hasTags(emitter) && (oldWriter == null || !hasTags(oldWriter))) {
       return;
@@ -106,6 +113,43 @@ final class PointTags {
       report.accept(
           "No field holds the key from before a keyed relay any longer, so the records of different former keys would be one InfluxDB point; keep that field, or confirm the series by an edit of 'tags' or 'valueFields' in this change");
     }
+  }
+
+  /**
+   * The order of the fields selects a line's timestamp, so a date of installation could become it
+   * and merge all readings of a key. A window's bound, a first field {@code time}, and a new field
+   * that replaces the former one need no decision.
+   */
+  private static void checkTimeField(
+      Graph graph, GraphNode emitter, Schema oldSchema, List<NodeProblem> problems) {
+    Schema schema = emitter.inputSchema();
+    String name = findTimeName(schema);
+    String oldName = findTimeName(oldSchema);
+    boolean isReplacement =
+        oldName.equals(INGEST_TIME)
+            ? name.equals("time")
+            : schema.indexOf(oldName) < 0 && oldSchema.indexOf(name) < 0;
+    List<String> valueNames =
+        readDefinition(emitter).path("valueFields").valueStream().map(JsonNode::asString).toList();
+    if (name.equals(oldName)
+        || name.equals(INGEST_TIME)
+        || isReplacement
+        || (valueNames.contains(oldName) && !valueNames.contains(name))
+        || graph.getFlows(emitter.nodeId()).values().stream()
+            .allMatch(flow -> flow.getKeyFields().windowBoundNames().contains(name))) {
+      return;
+    }
+    problems.add(
+        new NodeProblem(
+            emitter.nodeId(),
+            "valueFields",
+            "The timestamp of the InfluxDB points would be '%1$s' instead of '%2$s', so records with equal '%1$s' would be one point; make '%1$s' optional or put it behind the required timestamp of the readings, or confirm it by listing '%2$s' and not '%1$s' in 'valueFields'"
+                .formatted(name, oldName)));
+  }
+
+  private static String findTimeName(Schema schema) {
+    int index = Formats.findPointTimeField("influx", schema);
+    return index < 0 ? INGEST_TIME : schema.getField(index).name();
   }
 
   private static boolean hasTags(GraphNode emitter) {

@@ -71,6 +71,46 @@ class EmitterDeclarationsTest {
     graph.commit(putIngestor(",'feeder':'string','channel':'int','volts':'double'"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'time':'timestamp'|'installed':'timestamp','time':'timestamp'|time",
+        "'time':'timestamp?'|'time':'timestamp?','installed':'timestamp'|time",
+        "'time':'timestamp','installed':'timestamp'|'installed':'timestamp'|time",
+        "'time':'timestamp','installed':'timestamp'|'time':'timestamp?','installed':'timestamp'|time",
+        "'kwh':'double'|'kwh':'double','installed':'timestamp'|_ingestTime"
+      })
+  void requiresADecisionIfAnotherFieldBecomesTheTimestamp(
+      String oldFields, String newFields, String formerName) {
+    graph.commit(putIngestorWithFields(oldFields), putInflux("in", ""));
+    Operation edit = putIngestorWithFields(newFields);
+    String valueFields = ",'valueFields':['%s'%s]";
+
+    assertRefused("'installed'", edit);
+    assertRefused("'installed'", edit, putInflux("in", ",'tags':[]"));
+    assertRefused(
+        "'installed'", edit, putInflux("in", valueFields.formatted(formerName, ",'installed'")));
+    graph.commit(edit, putInflux("in", valueFields.formatted(formerName, "")));
+  }
+
+  @Test
+  void requiresNoDecisionForAFirstTimeOrARenamedOneOrAWindowBound() {
+    graph.commit(putIngestorWithFields("'kwh':'double'"), putInflux("in", ""));
+    graph.commit(putIngestorWithFields("'time':'timestamp'"));
+    graph.commit(putIngestorWithFields("'readAt':'timestamp','installed':'timestamp'"));
+    String window = "'steps':[{'window':{'time':'readAt','size':'1h'}}%s]";
+    graph.commit(
+        TestGraph.putJunction("p.hourly", window.formatted(""), "in"), putInflux("hourly", ""));
+
+    assertThat(
+            graph.plan(
+                TestGraph.putJunction(
+                    "p.hourly", window.formatted(",{'drop':['windowStart']}"), "in")))
+        .isInstanceOf(PlanResult.Plan.class);
+  }
+
   @Test
   void requiresNoTagsForTheKeyFromBeforeARelay() {
     graph.commit(putIngestor(",'feeder':'string'"), putInflux("in", ""));
@@ -246,10 +286,12 @@ class EmitterDeclarationsTest {
   }
 
   private static Operation putIngestor(String extraFields) {
+    return putIngestorWithFields("'time':'timestamp','kwh':'double'" + extraFields);
+  }
+
+  private static Operation putIngestorWithFields(String fields) {
     return put(
-        "p.in",
-        "{'kind':'ingestor','key':'meter','schema':{'meter':'int','time':'timestamp','kwh':'double'%s}}"
-            .formatted(extraFields));
+        "p.in", "{'kind':'ingestor','key':'meter','schema':{'meter':'int',%s}}".formatted(fields));
   }
 
   private static Operation putInflux(String input, String properties) {
