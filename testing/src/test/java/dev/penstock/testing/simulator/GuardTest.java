@@ -578,6 +578,53 @@ class GuardTest {
     assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
   }
 
+  /** The guarded filter passes every record on temporary state, and none on the live state. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "upstream",
+        "guarded",
+        "downstream",
+        "emitter",
+        "rename",
+        "replacement",
+        "insertion"
+      })
+  void passesNoDropBehindStateAfterALaterEdit(String laterEdit) {
+    String below = COUNT + ", {'filter': 'state.count < 10000'}";
+    createChain(PASS, COUNT, PASS);
+    for (int count = 0; count < 6; count++) {
+      appendKey("k", 5000);
+    }
+    cluster.simulation.runFor(Duration.ofSeconds(3));
+    ChangeView change = applyGuarded("10s", createChainNode(1, below));
+    appendValues(0, 100);
+    String emitter =
+        "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'type': 'simulated', 'destination': 0}%s";
+
+    cluster.applyChange(
+        switch (laterEdit) {
+          case "upstream" -> List.of(createChainNode(0, PASS + HARMLESS));
+          case "guarded" -> List.of(createChainNode(1, below + HARMLESS));
+          case "downstream" -> List.of(createChainNode(2, PASS + HARMLESS));
+          case "emitter" ->
+              List.of(createNode("p.out", emitter.formatted("n2", ", 'format': 'csv'")));
+          case "rename" ->
+              List.of(
+                  Operation.delete("p.out"),
+                  createNode("p.next", emitter.formatted("n2", ", 'renamedFrom': 'out'")));
+          case "replacement" ->
+              List.of(Operation.delete("p.out"), createNode("p.next", emitter.formatted("n2", "")));
+          default ->
+              List.of(createChainNode(3, PASS), createNode("p.out", emitter.formatted("n3", "")));
+        });
+
+    Guard guard = appendAndWait(change);
+    assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct().count())
+        .isEqualTo(30_000);
+    assertThat(guard.state()).as(guard.reason()).isIn(Guard.State.FAILED, Guard.State.REVERTED);
+  }
+
   /** The route has a tenth of the records, so a ratio to all of them would hide the drop. */
   @ParameterizedTest
   @CsvSource({"state.count < 10000 || value < 3, FAILED", "state.count > 0, PASSED"})
