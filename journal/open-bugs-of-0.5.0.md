@@ -3,10 +3,18 @@
 From independent tests of the fixes of 0.5.0, not reduced or not run:
 
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
-- A short write failure sets the usable space to 0, which may evict all retained history of an only replica.
 - An edit of the `counter` of a `resample` may keep the former reads.
-- `send` may skip a file for an ingestor that takes the name of another which had received it.
 - A replay's warm-up may skip a renamed ingestor's released middle layout.
+
+Five further leads were run, and all were shown:
+
+| Lead | Result |
+| --- | --- |
+| PostgreSQL's wraparound error rejects records | [Fixed](leads12-1-wraparound-rejects-records.md) |
+| An added timestamp merges InfluxDB points | [Refused until confirmed](leads12-2-another-timestamp-of-influx-points.md) |
+| A later edit lets a guard pass | Refuted for six kinds of edit, and [fixed](leads12-3-guard-after-a-replaced-emitter.md) for a replaced emitter |
+| A window repeats its id after `declare-lost` | [Open](open-leads12-4-window-after-a-declared-loss.md) |
+| Undecided MQTT messages return with their session | [Open](open-leads12-5-undecided-messages-after-a-return.md) |
 
 Shown, but against no stated promise: a gap behind `resample` makes one InfluxDB series for each interval, and Protobuf `bytes` fill a `string` as base64.
 

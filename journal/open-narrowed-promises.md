@@ -10,9 +10,9 @@ A review of the documents of 0.4.0 listed 13 places, D1 to D13, where a promise 
 | D5 | Waits behind a wrong clock | history-43 |
 | D6 | Kafka messages skipped after a restore | [Fixed](suspects-6-kafka-source-of-a-full-log.md) |
 | D7 | A compilation that exhausts the heap | It waits for its memory. The rest is K19 |
-| D8 | Chained sorts that release out of order after `idleTimeout` | Open, not tried. The alternative is a dead letter, or a later `sort` that waits for the earlier one's rows as a `window` does |
-| D9 | `silence` with one ingestor only | Open, not tried. It needs the outages of several ingestors on one time axis |
-| D10 | No exact repair across an edit of `partitions` | Open, not tried |
+| D8 | Chained sorts that release out of order after `idleTimeout` | Open, not tried. The alternative is a dead letter, or a later `sort` that waits for the earlier one's rows as a `window` does. `StepKnownBugsTest.sortsARecordThatAnEarlierSortHolds` shows it |
+| D9 | `silence` with one ingestor only | Open, not tried. It needs the outages of several ingestors on one time axis. `StepKnownBugsTest.reportsTheSilenceOfAKey` shows it |
+| D10 | No exact repair across an edit of `partitions` | Open, not tried. `RepartitionedRepairTest.reprocessesTheBacklogOfFormerPartitions` and `ReplayHistoryTest.correctsAWindowThatStayedOpenThroughAnEditOfPartitions` show it |
 | D11 | `partial: false` under a condition on `maxClockSkew`, and a condition on a chained window's `time` | The promise has no condition again, and history-92 was its violation. An untraceable `time` waits |
 | D12 | A replay that asks for the suffix of a redirect of 0.2.0 | Stays: [the suffix was never stored](limits-refutation.md) |
 | D13 | Stalls as limits | Each is a known issue |

@@ -789,6 +789,33 @@ class MosquittoTest {
     assertNextSourceDeliversUndecidedMessages();
   }
 
+  /**
+   * A handover merges positions, so the first ingestor still has those that its successor ended.
+   */
+  @Test
+  void appendsUndecidedMessagesOnceIfTheSessionReturnsToItsFirstIngestor() throws Exception {
+    storeNewMessagesAsUndecided();
+    Map<String, Long> firstPositions = Map.copyOf(positions);
+    List<Long> hashes = new CopyOnWriteArrayList<>(LongStream.of(storedHashes).boxed().toList());
+    publishValues(20, 21);
+    BlockingQueue<Object> successorValues = openSourceWithHashes("3.1.1", hashes);
+    await().until(() -> successorValues.contains(20L));
+    broker.waitForLog("Received PUBACK from meters", 21);
+    latestSource.close();
+    broker.waitForLog("Received DISCONNECT from meters\n", 4);
+    firstPositions.forEach((name, value) -> positions.merge(name, value, Math::max));
+    storedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
+    publishValues(21, 22);
+
+    BlockingQueue<Object> values = openSource("3.1.1");
+
+    await().until(() -> values.contains(21L));
+    assumeThat(List.<Object>copyOf(values))
+        .as("Expected failure: bugId=leads12-5")
+        .isEqualTo(List.of(21L));
+    assumeThat(letters).as("Expected failure: bugId=leads12-5").isEmpty();
+  }
+
   private void storeNewMessagesAsUndecided() throws Exception {
     startBroker("");
     appendValues("3.1.1", LongStream.range(0, 300).boxed().toArray(Long[]::new));
@@ -1150,10 +1177,16 @@ class MosquittoTest {
 
   /** Returns the queue that receives the field {@code value} of each submitted record. */
   private BlockingQueue<Object> openSource(String version) {
+    return openSourceWithHashes(version, new CopyOnWriteArrayList<>());
+  }
+
+  /** Also adds the hashes of the submitted messages to {@code hashes}. */
+  private BlockingQueue<Object> openSourceWithHashes(String version, List<Long> hashes) {
     BlockingQueue<Object> values = new LinkedBlockingQueue<>();
     openSource(
         version,
         submission -> {
+          hashes.addAll(LongStream.of(submission.messageHashes()).boxed().toList());
           for (SourceConnection.Part part : submission.parts()) {
             for (int row = 0; row < part.batch().rowCount(); row++) {
               keys.add(part.batch().getValue(row, 0));

@@ -1268,6 +1268,26 @@ class ReplayHistoryTest extends ReplayFixture {
     graph.expectSum("J12", badRevision, 3, "--install-state");
   }
 
+  @Test
+  void correctsAWindowThatStayedOpenThroughAnEditOfPartitions() throws IOException {
+    Graph graph =
+        new Graph(
+            "keptOpen",
+            TIME
+                + "{window: {time: time, size: 100s, idleTimeout: 1h, onChange: keep, aggregates: {total: {sum: value}}}}");
+    graph.sourceProperties = "partitions: 1, ";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 1);
+    String badRevision = graph.applySteps(DROP);
+    graph.sendValues("source", 2);
+    graph.sourceProperties = "partitions: 2, ";
+    graph.applySteps(PASS);
+    graph.sendValues("source", 4, 100);
+    graph.waitForTotals(1L + 4);
+
+    graph.expectSum("D10", badRevision, 1 + 2 + 4);
+  }
+
   /** Returns an applied graph in which a junction with {@code step} precedes a window. */
   private Graph createChain(String name, String step) throws IOException {
     Graph graph = new Graph(name, WINDOW.replace(TIME, ""));

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
@@ -104,6 +105,36 @@ final class DeclaredLossTest {
     List<ChangeView> changes =
         cluster.members.await(member -> member.control().getHistory(Long.MAX_VALUE, 10));
     assertThat(changes).allMatch(change -> change.state() == ChangeView.State.RETIRED);
+  }
+
+  @Test
+  void repeatsNoWindowIdWithOtherContent() {
+    cluster.applyChange(
+        List.of(
+            ScriptedCluster.createNode("p.times", "data-1", ScriptedCluster.INGESTOR),
+            ScriptedCluster.createNode(
+                "p.window",
+                "data-7",
+                "'kind': 'junction', 'inputs': ['times'], 'steps': [{'window': {'time': 'time', 'size': '10s', 'idleTimeout': '1h'}}]"),
+            createEmitter("p.out", "window", 4)));
+    cluster.appendTimes("p.times", 1);
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+    loseEntries("p.window", () -> cluster.appendTimes("p.times", 2, 11));
+
+    cluster.appendTimes("p.times", 21, 31);
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+
+    List<RunHistory.Output> windows =
+        cluster.getOutputs().stream().filter(output -> output.destination() == 4).toList();
+    assertThat(windows.getFirst().fields()).containsEntry("recordCount", 2L);
+    assertThat(windows).hasSizeGreaterThan(1);
+    expectFailure(
+        "leads12-4",
+        () ->
+            assertThat(windows)
+                .filteredOn(window -> window.id().equals(windows.getFirst().id()))
+                .extracting(RunHistory.Output::fields)
+                .containsOnly(windows.getFirst().fields()));
   }
 
   @Test

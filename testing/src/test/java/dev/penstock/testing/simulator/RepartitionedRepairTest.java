@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static dev.penstock.testing.simulator.SequencedCluster.createEmitter;
 import static dev.penstock.testing.simulator.SequencedCluster.createIngestor;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.AdminCommand;
 import dev.penstock.graph.Operation;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,16 +45,23 @@ final class RepartitionedRepairTest {
   @Test
   void refusesAReprocessThatWouldOmitFormerPartitions() {
     cluster.applyChange(createCounter("p.count", 10, ""));
-    AdminCommand command = new AdminCommand.ReprocessBacklog("p.count", Long.MAX_VALUE);
 
-    String outcome =
-        cluster.scripted.members.await(member ->
-            member
-                .control()
-                .runCommand("operator", command)
-                .handle((_, error) -> String.valueOf(error)));
+    assertThat(reprocessBacklog()).contains("from before revision 2 are in former partitions");
+  }
 
-    assertThat(outcome).contains("from before revision 2 are in former partitions");
+  @Test
+  void reprocessesTheBacklogOfFormerPartitions() {
+    cluster.applyChange(createCounter("p.count", 10, ""));
+
+    String error = reprocessBacklog();
+    cluster.scripted.setPaused("p.count", false);
+
+    expectFailure(
+        "D10",
+        () -> {
+          assertThat(error).isEmpty();
+          cluster.assertField(1, "total", LongStream.of(1, 2, 12, 22, 32, 42));
+        });
   }
 
   @Test
@@ -62,6 +71,16 @@ final class RepartitionedRepairTest {
     cluster.scripted.setPaused("p.count", false);
 
     cluster.assertField(1, "total", LongStream.of(1, 2, 5, 6));
+  }
+
+  /** Returns the error of the command, or an empty string. */
+  private String reprocessBacklog() {
+    AdminCommand command = new AdminCommand.ReprocessBacklog("p.count", Long.MAX_VALUE);
+    return cluster.scripted.members.await(member ->
+        member
+            .control()
+            .runCommand("operator", command)
+            .handle((_, error) -> Objects.toString(error, "")));
   }
 
   private static Operation createCounter(String nodeId, int increment, String properties) {

@@ -194,6 +194,49 @@ final class StepKnownBugsTest {
         "resample-1", textLength > 1, () -> assertThat(listValues("used")).containsExactly(1L));
   }
 
+  /** The first sort holds the older record for 20 s. */
+  @ParameterizedTest
+  @ValueSource(ints = {120, 2})
+  void sortsARecordThatAnEarlierSortHolds(int idleSeconds) {
+    String sort = "{'sort': {'time': 'time', 'lateness': '10s', 'idleTimeout': '%ds'}}";
+    cluster.applyChange(
+        List.of(
+            createNode("p.in", "data-1", INGESTOR),
+            createNode("p.other", "data-1", INGESTOR),
+            createJunction("first", "'in'", sort.formatted(20)),
+            createJunction("step", "'first', 'other'", sort.formatted(idleSeconds)),
+            createEmitter("p.out", "data-2", "step", 1)));
+    appendReading(1, 1, "");
+    cluster.submitToKeyPartition(
+        cluster.getNode("p.other"),
+        Batch.fromRows(SCHEMA, List.of(List.of("k", TimeUnit.SECONDS.toNanos(2), 2L, ""))));
+    cluster.simulation.runFor(Duration.ofSeconds(180));
+
+    assertThat(listValues("value")).containsExactlyInAnyOrder(1L, 2L);
+    assertUnlessTriggered(
+        "D8", idleSeconds < 20, () -> assertThat(listValues("value")).containsExactly(1L, 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'in'", "'in', 'other'"})
+  void reportsTheSilenceOfAKey(String inputs) {
+    cluster.applyChange(
+        List.of(createNode("p.in", "data-1", INGESTOR), createNode("p.other", "data-1", INGESTOR)));
+
+    assertUnlessTriggered(
+        "D9",
+        inputs.contains("other"),
+        () -> {
+          cluster.applyChange(
+              List.of(
+                  createJunction("step", inputs, "{'silence': {'after': '10s'}}"),
+                  createEmitter("p.out", "data-2", "step", 1)));
+          appendReading(0, 0, "");
+          cluster.simulation.runFor(Duration.ofSeconds(30));
+          assertThat(listValues("key")).containsExactly("k");
+        });
+  }
+
   private static void assertUnlessTriggered(String bugId, boolean isTriggered, Runnable assertion) {
     if (isTriggered) {
       expectFailure(bugId, assertion);
