@@ -261,8 +261,9 @@ class PostgresSinkTest {
   @Test
   void holdsBackRecordsAtTheWraparoundLimit() throws Exception {
     PostgresServer sharedServer = server;
-    try (PostgresServer exhausted = new PostgresServer()) {
-      server = exhausted;
+    PostgresServer exhausted = new PostgresServer();
+    server = exhausted;
+    try {
       server.execute("CREATE TABLE wrapped (_id text UNIQUE, value bigint)");
       server.restartNearWraparound();
       SinkConnection sink = openSink("wrapped");
@@ -280,6 +281,7 @@ class PostgresSinkTest {
       sink.close();
     } finally {
       server = sharedServer;
+      exhausted.close();
     }
   }
 

@@ -210,7 +210,7 @@ final class StepKnownBugsTest {
     cluster.submitToKeyPartition(
         cluster.getNode("p.other"),
         Batch.fromRows(SCHEMA, List.of(List.of("k", TimeUnit.SECONDS.toNanos(2), 2L, ""))));
-    cluster.simulation.runFor(Duration.ofSeconds(180));
+    cluster.simulation.runFor(Duration.ofMinutes(3));
 
     assertThat(listValues("value")).containsExactlyInAnyOrder(1L, 2L);
     assertUnlessTriggered(
