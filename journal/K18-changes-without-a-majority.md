@@ -14,6 +14,10 @@ unfinished (`OmittedSegments`), and gives them to the data plane after 1 s witho
 task drops them, because a repair may have replaced them. This costs up to a 32nd of a data server's heap, and changes no message.
 No generator reached it: the random runs have too few changes above one stalled flow.
 
+**A backlog whose node has moved, restarted or been repaired.** The task's server had retained nothing. After each new generation, `SegmentPrefetcher` now adds the omitted segments to the flow's item,
+at most 256 of 16 flows in each tick of 50 ms, and removes them once they were sent. The server retains them like any segment that leaves its slice. A lane already ignores listed segments
+beyond a gap, as it does those of another partition's window. No message changes. The cost is two more updates of a flow for each batch.
+
 Tests: `MajorityLossTest`, `BacklogWithoutMajorityTest`, and `ClusterKnownBugsTest.deliversManyLongBacklogsWithoutAControlMajority`.
 
 **What remains.**
@@ -21,5 +25,6 @@ Tests: `MajorityLossTest`, `BacklogWithoutMajorityTest`, and `ClusterKnownBugsTe
 - A change that edits an ingestor with a source is not withheld, because the source stops between its new definition and the barrier.
 - A flow that a repair holds cannot resume safely; [history-24](history-24-hold-outlives-control-majority.md) has the argument.
   `ClusterKnownBugsTest` has the expected failure. A fix needs the input log to decide between the repair and the task's timeout, and was not built.
-- A long backlog still stops at a segment that the server has not retained: one from before the task's last move, restart or repair, one beyond the limit on memory,
+  A deadline after which the leader proposes no repair does not suffice: a repair that was committed in time may not have reached the task, which cannot tell that from none.
+- A long backlog still stops at a segment that the server has not retained: one that the leader had not yet sent again after a new generation (the next leader does not continue that), one beyond the limit on memory,
   one with predecessors, or one with a junction that no segment of the slice has.

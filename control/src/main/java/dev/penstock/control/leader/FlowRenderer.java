@@ -78,7 +78,7 @@ final class FlowRenderer {
       }
     }
     for (String destination : state.getFlows().getDestinations(flow)) {
-      for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
+      for (FlowRecord.Segment segment : windows.listSliceSegments(flow, destination)) {
         for (String signature : segment.version().programSignatures()) {
           keys.add(new SliceKey.Program(state.getFlows().getProgram(signature)));
         }
@@ -113,7 +113,7 @@ final class FlowRenderer {
     for (String destination : state.getFlows().getDestinations(flow)) {
       RevisionList closedRevisions = state.getFlows().getClosedRevisions(flow.id(), destination);
       long renderedRevision = 0;
-      for (FlowRecord.Segment segment : windows.selectWindow(flow, destination).segments()) {
+      for (FlowRecord.Segment segment : windows.listSliceSegments(flow, destination)) {
         List<Long> earlierRevisions = closedRevisions.listBefore(segment.openRevision());
         long previousRevision = earlierRevisions.isEmpty() ? 0 : earlierRevisions.getLast();
         segments.add(

@@ -34,6 +34,7 @@ final class Leader {
   private final ParentReleaser parents;
   private final StateImports imports;
   private final SlicePublisher slices;
+  private final SegmentPrefetcher prefetcher;
   private final SessionManager sessions;
   private final MovePreparation moves;
   private final Reconciler reconciler;
@@ -58,6 +59,7 @@ final class Leader {
     imports = new StateImports(context, health);
     SliceRenderer renderer = new SliceRenderer(context.state, progress, windows);
     slices = new SlicePublisher(context, renderer);
+    prefetcher = new SegmentPrefetcher(context.state, windows, slices);
     barrierHolds = new BarrierHolds(context, renderer, slices);
     sessions = new SessionManager(context, health, costs, detector, slices, this::handleReport);
     Placer placer =
@@ -132,6 +134,7 @@ final class Leader {
 
     progress.handleDelta(delta);
     slices.handleDelta(delta);
+    prefetcher.handleDelta(delta);
     barrierHolds.handleDelta(delta);
     for (String server : delta.servers()) {
       health.handleRecordChange(server);
@@ -189,6 +192,7 @@ final class Leader {
   }
 
   private void runTick() {
+    prefetcher.advanceBatch();
     detector.checkTimeouts();
     reconciler.checkPeriodically();
     progress.recordProgress();

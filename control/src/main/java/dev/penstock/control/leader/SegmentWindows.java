@@ -7,6 +7,8 @@ import dev.penstock.control.state.RevisionList;
 import dev.penstock.control.state.StateDelta;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,7 @@ final class SegmentWindows {
 
   private final ControlState state;
   private final Map<FlowId, Map<LaneKey, LaneProgress>> progressByFlow = new HashMap<>();
+  private final Map<FlowId, List<Long>> prefetchedRevisionsByFlow = new HashMap<>();
 
   SegmentWindows(ControlState state) {
     this.state = state;
@@ -129,6 +133,51 @@ final class SegmentWindows {
       segments.add(last);
     }
     return new Window(segments, omittedRevisions);
+  }
+
+  /** Returns the segments of the window and those that are being prefetched, oldest first. */
+  List<FlowRecord.Segment> listSliceSegments(FlowRecord flow, @Nullable String destination) {
+    List<FlowRecord.Segment> segments = selectWindow(flow, destination).segments();
+    List<Long> prefetchedRevisions = prefetchedRevisionsByFlow.get(flow.id());
+    if (prefetchedRevisions == null) {
+      return segments;
+    }
+    NavigableSet<FlowRecord.Segment> merged =
+        new TreeSet<>(Comparator.comparingLong(FlowRecord.Segment::openRevision));
+    merged.addAll(segments);
+    streamOmittedRevisions(flow, destination, segments)
+        .filter(revision -> Collections.binarySearch(prefetchedRevisions, revision) >= 0)
+        .forEach(revision -> merged.add(flow.getSegment(revision)));
+    return List.copyOf(merged);
+  }
+
+  /** Adds the segments that open at the ascending {@code revisions} to the flow's slice item. */
+  void setPrefetchedRevisions(FlowId id, List<Long> revisions) {
+    prefetchedRevisionsByFlow.compute(id, (_, _) -> revisions.isEmpty() ? null : revisions);
+  }
+
+  /**
+   * Returns the first {@code maxCount} opening revisions above {@code afterRevision} of the
+   * unfinished segments that are in no window and have no predecessors.
+   */
+  List<Long> listOmittedRevisions(FlowRecord flow, long afterRevision, int maxCount) {
+    return state.getFlows().getDestinations(flow).stream()
+        .flatMap(destination ->
+            streamOmittedRevisions(flow, destination, selectWindow(flow, destination).segments()))
+        .filter(revision -> revision > afterRevision)
+        .sorted()
+        .limit(maxCount)
+        .toList();
+  }
+
+  /** Every lane has finished the segments before the first of {@code window}. */
+  private Stream<Long> streamOmittedRevisions(
+      FlowRecord flow, @Nullable String destination, List<FlowRecord.Segment> window) {
+    List<Long> listed = window.stream().map(FlowRecord.Segment::openRevision).toList();
+    return getClosedRevisions(flow.id(), destination).listAfter(listed.getFirst()).stream()
+        .filter(revision ->
+            Collections.binarySearch(listed, revision) < 0
+                && !flow.getSegment(revision).hasPredecessors());
   }
 
   private NavigableSet<Long> selectNextRevisions(FlowRecord flow, List<Long> unfinishedRevisions) {

@@ -235,6 +235,19 @@ final class SlicePublisher {
     staleIngestorKeys.add(id.ingestorKey());
   }
 
+  /** Returns whether each server that runs the flow has been sent its current item. */
+  boolean isFlowSent(FlowId id) {
+    SliceKey key = new SliceKey.Flow(id);
+    return !staleSources.containsSource(key)
+        && needs.getHolders(key).stream()
+            .map(streams::get)
+            .allMatch(stream ->
+                stream != null
+                    && stream.sentUpdateCount > 0
+                    && !stream.awaitsLastPart
+                    && !stream.staleKeys.contains(key));
+  }
+
   /** An emitter that a barrier lists as sharing waits for a slice that reflects the barrier. */
   private void invalidateChange(long revision) {
     invalidateKey(new SliceKey.Change(revision));

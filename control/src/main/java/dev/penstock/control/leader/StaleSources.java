@@ -84,6 +84,12 @@ final class StaleSources {
     return !dueSources.isEmpty();
   }
 
+  boolean containsSource(SliceKey source) {
+    return dueSources.contains(source)
+        || deferredByNodeKey.getOrDefault(getNodeKey(source), Set.of()).contains(source)
+        || newSources.contains(source);
+  }
+
   boolean isEmpty() {
     return dueSources.isEmpty() && deferredByNodeKey.isEmpty() && waiters.isEmpty();
   }

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -54,9 +55,25 @@ final class BacklogWithoutMajorityTest {
         .containsExactly(0L);
   }
 
-  @Test
-  void holdsTheBacklogOfAPausedJunction() {
+  /** 300 changes need several batches of prefetched segments. */
+  @ParameterizedTest
+  @CsvSource({"1, 24", "3, 24", "1, 300"})
+  void deliversTheWholeBacklogAfterAFailover(int partitionCount, int changeCount) {
+    createBacklog(partitionCount, changeCount);
+    failOverEmitter();
+
+    deliverWithoutMajority();
+
+    cluster.assertField(1, "version", LongStream.range(0, changeCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsTheBacklogOfAPausedJunction(boolean failsOver) {
     createBacklog(1);
+    if (failsOver) {
+      failOverEmitter();
+    }
     cluster.scripted.setPaused("p.set", true);
 
     deliverWithoutMajority();
@@ -77,7 +94,30 @@ final class BacklogWithoutMajorityTest {
         .containsOnly((long) CHANGE_COUNT - 1);
   }
 
+  @Test
+  void deliversTheWholeBacklogToTheSinkOfARedirect() {
+    createBacklog(1);
+    cluster.stalledDestinations.add(3);
+    cluster.runCommand(
+        new AdminCommand.RedirectBacklog("p.out", Long.MAX_VALUE, "3", "{\"destination\":3}"));
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+
+    deliverWithoutMajority();
+
+    cluster.assertField(3, "version", LongStream.range(0, CHANGE_COUNT - 1));
+    cluster.assertField(1, "version", LongStream.of(CHANGE_COUNT - 1));
+  }
+
+  private void failOverEmitter() {
+    cluster.simulation.getServer("data-2").kill();
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+  }
+
   private void createBacklog(int partitionCount) {
+    createBacklog(partitionCount, CHANGE_COUNT);
+  }
+
+  private void createBacklog(int partitionCount, int changeCount) {
     List<String> idleIds =
         IntStream.range(0, IDLE_INGESTOR_COUNT).mapToObj(index -> "idle" + index).toList();
     String idleInputs = String.join("', '", idleIds);
@@ -93,7 +133,7 @@ final class BacklogWithoutMajorityTest {
     cluster.applyChange(createJunction("p.other", idleInputs, 0));
     cluster.applyChange(createJunction("p.other", idleInputs, 1));
     cluster.stalledDestinations.add(1);
-    for (int version = 0; version < CHANGE_COUNT; version++) {
+    for (int version = 0; version < changeCount; version++) {
       cluster.applyChange(createJunction("p.set", "in", version));
       cluster.appendRecords("p.in", 1);
     }
