@@ -26,5 +26,6 @@ Tests: `MajorityLossTest`, `BacklogWithoutMajorityTest`, and `ClusterKnownBugsTe
 - A flow that a repair holds cannot resume safely; [history-24](history-24-hold-outlives-control-majority.md) has the argument.
   `ClusterKnownBugsTest` has the expected failure. A fix needs the input log to decide between the repair and the task's timeout, and was not built.
   A deadline after which the leader proposes no repair does not suffice: a repair that was committed in time may not have reached the task, which cannot tell that from none.
+  A hold that the task may end until the leader announces the proposal would pass that test, but the flow would still wait if the majority is lost after the announcement.
 - A long backlog still stops at a segment that the server has not retained: one that the leader had not yet sent again after a new generation (the next leader does not continue that), one beyond the limit on memory,
   one with predecessors, or one with a junction that no segment of the slice has.

@@ -19,4 +19,7 @@ Two designs were examined, and neither was built.
 | Divide each share by about 2.5 | The default heap of 1 GiB would leave about 136 MiB for parsed tables, and one CSV file may have 128 MiB. A graph that 0.4.0 accepted could no longer load its tables. Fewer stopped sources would also block the others (connectors-121). |
 | One pool that all uses charge | The caches must then release memory on demand, and stalled sinks must not hold what a source or another sink needs to progress. Each pool has its own kind of waiting, on its own threads, so that takes a reserve for each and a common way to wake them. |
 
+Attributing a sink's `SessionThread` to its emitter was examined too, and not built. The sampler counts allocation and not retention, and these threads allocate for every record that they send.
+A busy, healthy emitter could then be paused for the heap that a source has filled, and no input is known with which a sink's thread exhausts the heap.
+
 **Expected failure.** `JunctionRepairTest.pausesAnIngestorAfterItsSecondOutOfMemoryReport` covers the missing pause. No test fills all pools at once.

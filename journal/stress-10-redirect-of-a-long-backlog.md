@@ -36,4 +36,8 @@ The snapshot afterwards has the same hash.
 
 So it stays open. Deciding and applying still index each segment again on the leader's loop, and only [a limit on segments](stress-5-segments-of-many-ingestors.md) bounds that.
 
+**A third profile** of 350 ingestors and 400 changes, at a load average of about 180, found no step whose removal would end the wait, so nothing was changed.
+`FlowTable.put` had 56% of the samples, in deciding, applying and copying the state. Lookups of node versions, its largest part, had 21% of all. Deriving the versions had 7%, the suffixes 8% and the predecessors 7%.
+All are linear in the segments. A fix must store a redirect once for each flow, and every reader of a segment's destination and signature must then apply it.
+
 Tests: `StalledBacklogTest`, for the entry and the followers. `PredecessorFinderTest`, for the copies. The cache has no test of its own. `ControlKnownBugsTest` has the expected failure.
