@@ -15,6 +15,7 @@
 **Second fix.** A pattern with nine fraction digits and a literal `Z` still matched, so a typed instant now ends in `+00:00`. A further case of the first test shows it.
 
 **Reverted.** The Python client wrote a `datetime` in that form too. A review showed that this changed the text in a `string` field, and so the keys and upserted rows of a source that updates its client.
+An independent test also found that it dropped the nanoseconds of a `pandas.Timestamp` (io12-4).
 The client does not know the schema, so a fix needs a type marker in the request. `test_sends_a_datetime_for_a_string_field_in_iso_format` pins the text of 0.4.0.
 
 **Remains.** A pattern that has the year, day and month in that order matches a Python `datetime`: `test_sends_a_datetime_that_the_time_format_does_not_match` is the expected failure. With nine fraction digits, it matches a transcoded time. A `google.type.Date` that fails the pattern is a dead letter.

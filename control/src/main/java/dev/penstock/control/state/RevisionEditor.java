@@ -365,18 +365,47 @@ final class RevisionEditor {
         releaseSource(source);
       } else {
         setFinisher(source, key);
+        inheritProgress(key, findReplacementKeys(source, key, edits), inheritedByKey);
       }
     }
-    added.forEach(source -> inheritProgress(source.ingestorKey(), inheritedByKey));
+    for (SourceEndpoint source : added) {
+      long key = source.ingestorKey();
+      inheritProgress(
+          key, List.of(key, state.getNode(key).definition().getParentKey()), inheritedByKey);
+    }
+  }
+
+  /**
+   * If {@code successorKey} restores the deleted ingestor of {@code source}, returns the ingestors
+   * that {@code edits} delete and that have continued its last source. For the restored one, such a
+   * rollback is an edit of the subscription.
+   */
+  private List<Long> findReplacementKeys(
+      RemovedSource source, long successorKey, List<SourceEdit> edits) {
+    NodeRecord former = state.getNode(source.ingestorKey());
+    String nodeId = state.getNode(successorKey).definition().nodeId();
+    if (!former.removed() || !former.definition().nodeId().equals(nodeId)) {
+      return List.of();
+    }
+    return edits.stream()
+        .filter(edit ->
+            edit.oldSubscription() != null
+                && !edit.oldSubscription().equals(source.subscription())
+                && state.getNode(edit.ingestorKey()).removed()
+                && SourceEndpoint.namesSameSession(
+                    former.definition().definitionJson(), edit.oldDefinitionJson()))
+        .map(SourceEdit::ingestorKey)
+        .toList();
   }
 
   /**
    * An ingestor keeps its offsets and identities under another subscription. So it still copies
-   * those that are in other logs: its parent's, and those that it or its parent was waiting for.
+   * those that are in other logs: of its {@code formerKeys}, and those that they were waiting for.
    * Their sources also finish at their brokers.
    */
-  private void inheritProgress(long key, Map<Long, List<RemovedSource>> inheritedByKey) {
-    Stream.of(key, state.getNode(key).definition().getParentKey())
+  private void inheritProgress(
+      long key, List<Long> formerKeys, Map<Long, List<RemovedSource>> inheritedByKey) {
+    formerKeys.stream()
         .flatMap(formerKey -> inheritedByKey.getOrDefault(formerKey, List.of()).stream())
         .map(source -> source.withFinisher(key))
         .filter(source -> source.hasSuccessor() && !state.removedSources.contains(source))

@@ -2,6 +2,7 @@ package dev.penstock.control.state;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,6 +14,15 @@ record SourceEndpoint(long ingestorKey, String nodeId, String subscription, Stri
     JsonNode source = JsonMapper.shared().readTree(definitionJson).path("source");
     return new SourceEndpoint(
         ingestorKey, nodeId, subscription, source.path("address") + " " + source.path("brokers"));
+  }
+
+  /** Returns whether both definitions name one {@code clientId} or {@code group} at one broker. */
+  static boolean namesSameSession(String definitionJson, String otherJson) {
+    JsonNode source = JsonMapper.shared().readTree(definitionJson).path("source");
+    JsonNode other = JsonMapper.shared().readTree(otherJson).path("source");
+    return (source.has("clientId") || source.has("group"))
+        && Stream.of("clientId", "group", "address", "brokers")
+            .allMatch(property -> source.path(property).equals(other.path(property)));
   }
 
   /**

@@ -129,6 +129,31 @@ class RemovedSourceTest {
   }
 
   @Test
+  void keepsTheIdentitiesIfOneChangeUndoesAReplacementAndAnEditOfClientId() throws Exception {
+    String name = "restored";
+    appendMessagesAndKillBroker(name, "5");
+    Map<String, Object> source = new HashMap<>(createSource(name, "5"));
+    source.put("clientId", "interimClient");
+    cluster.applyChange(Map.of(name + ".in", createIngestor(source)));
+    int logLength = broker.readLog().length();
+    broker.start();
+    waitUntil(() ->
+        assertThat(broker.readLog().substring(logLength))
+            .contains(name + " disconnected", "interimClient 1 " + name));
+    broker.publishMessages(name, List.of(ExternalServer.encodeReading(MESSAGE_COUNT)));
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).contains((long) MESSAGE_COUNT));
+    cluster.applyChange(List.of(name + ".out", name + ".in"), createNodes("interim", source));
+
+    cluster.applyChange(
+        List.of("interim.out", "interim.in"), createNodes(name, createSource(name, "5")));
+
+    broker.publishMessages(name, List.of(ExternalServer.encodeReading(MESSAGE_COUNT + 1)));
+    waitUntil(() -> assertThat(sink.getValues(name, "number")).contains(MESSAGE_COUNT + 1L));
+    assertThat(sink.getValues(name, "number"))
+        .isEqualTo(LongStream.rangeClosed(0, MESSAGE_COUNT + 1).boxed().toList());
+  }
+
+  @Test
   void passesOnNoIdentityThatTheIngestorHasInheritedSince() throws Exception {
     String name = "heir";
     appendMessagesAndKillBroker(name, "5");
