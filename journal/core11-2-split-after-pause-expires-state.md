@@ -9,3 +9,5 @@ An independent test of the core edited a paused feed's filter. After the resume,
 **Test.** `PausedInputTest.emitsTheOverdueRowsOfAnotherFeedBeforeASplitOrADrain`.
 
 **Cost.** The barrier waits for up to 3 s for each later due time, and only in a junction with several ingestors. The limit is needed because a backlog can lack the cuts that complete those rows.
+
+**The total.** A review of the fix found that each later due time renewed the 3 s, so the wait grew with the backlog's due times. It now also ends after 30 s (`BarrierDelay`, `BarrierDelayTest`). Rows that are overdue beyond either limit have the time of the change, as before the fix.

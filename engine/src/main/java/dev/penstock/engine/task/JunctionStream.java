@@ -281,10 +281,10 @@ final class JunctionStream implements Scheduler.Pollable {
         : services.handover().hasSharedEntries())) {
       return;
     }
-    if (endsHeldRows && !isDraining && overdueRows.delaysBarrier(wakeTask)) {
+    long revision = due.barrier().revision();
+    if (endsHeldRows && !isDraining && overdueRows.delaysBarrier(revision, wakeTask)) {
       return;
     }
-    long revision = due.barrier().revision();
     List<StreamAlignment.Arrival> arrivals = alignment.listArrivals(revision);
     Program previous =
         arrivals.stream()

@@ -21,9 +21,6 @@ final class OverdueRows {
   /** The limit for one due time, unless its partition can be paused or behind. */
   private static final long MAX_HOLD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** The same for a barrier. The inputs' progress may never be confirmed before it. */
-  private static final long MAX_BARRIER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-
   private static final long BARRIER_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
@@ -31,17 +28,13 @@ final class OverdueRows {
   private final InputWatermark watermark;
   private final Collection<Lane> lanes;
   private final BooleanSupplier hasWaitingLane;
+  private final BarrierDelay barrierDelay = new BarrierDelay();
 
   /** The partitions that have had an entry since {@link #holdStartNanos}. */
   private final Set<Long> sweptPartitionIds = new HashSet<>();
 
   private long heldDueNanos;
   private long holdStartNanos;
-
-  /** The monotonic time up to which barriers wait for {@link #awaitedDueNanos}. */
-  private long barrierDeadlineNanos;
-
-  private long awaitedDueNanos;
   private EventLoop.@Nullable Timer timer;
 
   /** A lane that waits inside the junction examines no key, and may wait for this stream's time. */
@@ -97,16 +90,10 @@ final class OverdueRows {
    * Returns whether a barrier that splits or drains must first let the partitions emit their
    * overdue rows, which precede it without the lag. {@code wakeTask} then runs when to ask again.
    */
-  boolean delaysBarrier(Runnable wakeTask) {
-    if (!hasOverdueKey()) {
-      return false;
-    }
-    long dueNanos = state.getStore().getEarliestDueNanos();
-    if (dueNanos > awaitedDueNanos) {
-      awaitedDueNanos = dueNanos;
-      barrierDeadlineNanos = loop.getMonotonicNanos() + MAX_BARRIER_DELAY_NANOS;
-    }
-    if (loop.getMonotonicNanos() - barrierDeadlineNanos >= 0) {
+  boolean delaysBarrier(long revision, Runnable wakeTask) {
+    if (!hasOverdueKey()
+        || !barrierDelay.admitsWait(
+            revision, state.getStore().getEarliestDueNanos(), loop.getMonotonicNanos())) {
       return false;
     }
     if (timer == null) {
