@@ -130,11 +130,29 @@ public final class DeferredKeys {
     return key;
   }
 
+  /** Removes all deferred and missing keys. A rollback restores them. */
+  void clearKeys(@Nullable UndoLog undoLog) {
+    long missingNanos = Math.min(droppedDueNanos, rescanDueNanos);
+    long dueNanos = Math.min(findFirstDueNanos(), missingNanos);
+    if (undoLog != null && dueNanos != Long.MAX_VALUE) {
+      Map<Long, NavigableSet<DeferredKey>> removed = new HashMap<>(keysByPartition);
+      undoLog.addInverse(_ -> {
+        removed.forEach((id, keys) -> keys.forEach(key -> addKey(id, key.key, key.dueNanos)));
+        droppedDueNanos = Math.min(droppedDueNanos, missingNanos);
+        earliestDueNanos = Math.min(earliestDueNanos, dueNanos);
+      });
+    }
+    keysByPartition.clear();
+    sizeBytes = 0;
+    droppedDueNanos = Long.MAX_VALUE;
+    rescanDueNanos = Long.MAX_VALUE;
+  }
+
   /**
    * Call it at the end of a batch. It drops all keys if some belong to a partition that is not in
    * {@code partitionIds}.
    */
-  public void finishBatch(Set<Long> partitionIds) {
+  void finishBatch(Set<Long> partitionIds) {
     if (!partitionIds.containsAll(keysByPartition.keySet())) {
       keysByPartition.clear();
       sizeBytes = 0;

@@ -1,5 +1,6 @@
 package dev.penstock.operator.state;
 
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,17 @@ public final class StateTable {
   /** Removes and returns the partition's first due key, or null. A rollback defers it again. */
   public byte @Nullable [] pollDeferredKey(long partitionId, long nowNanos) {
     return deferredKeys.pollKey(partitionId, nowNanos, store.getUndoLog());
+  }
+
+  /**
+   * Runs {@link DeferredKeys#finishBatch}. Without open windows no key is due, and no heartbeat
+   * would poll the keys whose windows have left before their due time.
+   */
+  public void finishBatch(Set<Long> partitionIds) {
+    if (openKeyCount == 0) {
+      deferredKeys.clearKeys(store.getUndoLog());
+    }
+    deferredKeys.finishBatch(partitionIds);
   }
 
   /**

@@ -220,7 +220,7 @@ record WindowStep(
 
   /** Makes the keys that a batch has deferred count towards the store's earliest due time. */
   void finishBatch(Junction.StateContext state) {
-    declaration.openTable(state).getDeferredKeys().finishBatch(state.inputPartitionIds());
+    declaration.openTable(state).finishBatch(state.inputPartitionIds());
   }
 
   /** Returns the revision under which a window or record from {@code arrivalRevision} leaves. */

@@ -47,6 +47,29 @@ final class OverdueRowsTest {
         .containsOnly(KEY_COUNT + 1L);
   }
 
+  /** The sort defers the key until {@code maxHoldTime}, and {@code idleTimeout} releases it. */
+  @Test
+  void drainsAnEmptySortWithoutDelay() {
+    cluster.applyChange(
+        List.of(
+            createNode("p.a", "data-1", INGESTOR),
+            createNode("p.b", "data-2", INGESTOR),
+            createJunction(
+                "sorted",
+                "'a', 'b'",
+                "{'sort': {'time': 'time', 'lateness': '2s', 'maxHoldTime': '8s'}}"),
+            SequencedCluster.createEmitter("p.out", "data-4", "sorted", 1)));
+    appendKeys(0);
+    runFor(30);
+    assertThat(cluster.getOutputs()).hasSize(KEY_COUNT);
+
+    cluster.applyChange(List.of(createJunction("sorted", "'a', 'b'", "")));
+    appendKeys(1);
+    runFor(1);
+
+    assertThat(cluster.getOutputs()).hasSize(2 * KEY_COUNT);
+  }
+
   private void startGraph() {
     for (String name : FEED_NAMES) {
       cluster.applyChange(
