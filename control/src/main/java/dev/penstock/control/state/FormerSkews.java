@@ -81,7 +81,8 @@ public final class FormerSkews {
     long formerNanos =
         recentChanges.stream()
             .mapToLong(view ->
-                findSkewNanos(node, Objects.requireNonNull(view.plan()), false) - getAgeNanos(view))
+                findSkewNanos(node, Objects.requireNonNull(view.plan()), stream.gainsRecords())
+                    - getAgeNanos(view))
             .reduce(findSkewNanos(node, plan, stream.gainsRecords()), Math::max);
     return Math.max(0, formerNanos - ownNanos);
   }

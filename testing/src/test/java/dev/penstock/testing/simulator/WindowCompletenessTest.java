@@ -626,6 +626,26 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("1 true", "1 true", "1 true");
   }
 
+  @Test
+  void completesNoWindowThatASiblingWithALargerSkewHasLostInAnEarlierChange() {
+    String window = "{'window': {'time': 'time', 'size': '1s', 'maxClockSkew': '%ds'}}";
+    String filter = "{'filter': 'size(key) == %d'}";
+    long second = START_EPOCH_SECONDS + 60;
+    startGraph(
+        createJunction("formerKeys", "'a'", filter.formatted(1)),
+        createJunction("nextKeys", "'a'", filter.formatted(2)),
+        createJunction("former", "'formerKeys'", window.formatted(600)),
+        createJunction("next", "'nextKeys'", window.formatted(1)),
+        createJunction("minutes", "'former', 'next'", ""));
+    cluster.appendTimes("p.a", second);
+    cluster.applyChange(List.of(createJunction("formerKeys", "'a'", filter.formatted(3))));
+    cluster.applyChange(List.of(createJunction("nextKeys", "'a'", filter.formatted(1))));
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    cluster.appendTimes("p.a", second - 10, second, second + 1);
+
+    assertThat(awaitWindows()).containsExactly("1 true", "1 true", "1 true");
+  }
+
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
   private void appendLaterMinute() {
     cluster.simulation.runFor(Duration.ofSeconds(130));
