@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -274,10 +275,63 @@ final class PausedInputTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void emitsTheOverdueRowsOfAnotherFeedBeforeASplitOrADrain(boolean isSorted) {
+    startHoldingGraph(isSorted, 1);
+    for (long second = 0; second < 50; second++) {
+      if (second == 10 || second == 34) {
+        cluster.setPaused("p.clean", second == 10);
+      } else if (second == 31) {
+        applyChange(createJunction("clean", "'lagging'", "{'filter': 'size(key) > 0'}"));
+      }
+      cluster.appendTimes("p.healthy", second);
+      cluster.simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    List<Long> counts = awaitValues("k");
+    assertThat(counts).hasSizeGreaterThan(20).hasSameSizeAs(cluster.getOutputs());
+  }
+
+  /** The paused feed's records follow the barrier before a cut can confirm the pause. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void emitsTheOverdueRowsBeforeASplitIfAPausedPartitionIsIdle(int partitionCount) {
+    startHoldingGraph(false, partitionCount);
+    Operation edit = createJunction("clean", "'lagging'", "{'filter': 'size(key) > 0'}");
+    ChangeRequest request =
+        new ChangeRequest("edit", "operator", "", null, null, false, List.of(edit));
+    for (long second = 0; second < 50; second++) {
+      if (second == 10 || second == 34) {
+        cluster.setPaused("p.clean", second == 10);
+      } else if (second == 31) {
+        assertThat(
+                cluster.members.await(member -> member.control().submitChange(request)).refusal())
+            .isNull();
+      }
+      cluster.appendTimes("p.healthy", second);
+      for (int count = 0; count < 4; count++) {
+        appendKeys("p.lagging", "other");
+        cluster.simulation.runFor(Duration.ofMillis(250));
+      }
+    }
+    List<Long> counts = awaitValues("k");
+    long windowCount =
+        cluster.getOutputs().stream()
+            .filter(output -> output.fields().get("key").equals("k"))
+            .count();
+
+    assertThat(windowCount).isGreaterThan(20);
+    Runnable assertion = () -> assertThat(counts).hasSize((int) windowCount);
+    if (partitionCount == 1) {
+      assertion.run();
+    } else {
+      expectFailure("core12-4", assertion);
+    }
+  }
+
+  private void startHoldingGraph(boolean isSorted, int partitionCount) {
     String window = "{'window': {'time': 'time', 'size': '2s', 'idleTimeout': '9s'}}";
     applyChange(
         createIngestor("healthy", 1),
-        createIngestor("lagging", 1),
+        createIngestor("lagging", partitionCount),
         createJunction("clean", "'lagging'", ""),
         createJunction(
             "first",
@@ -291,18 +345,6 @@ final class PausedInputTest {
             "'second'",
             COUNTER.formatted(1).replace("'initial'", "'expireAfter': '12s', 'initial'")),
         SequencedCluster.createEmitter("p.out", "data-4", "state", 1));
-    for (long second = 0; second < 50; second++) {
-      if (second == 10 || second == 34) {
-        cluster.setPaused("p.clean", second == 10);
-      } else if (second == 31) {
-        applyChange(createJunction("clean", "'lagging'", "{'filter': 'size(key) > 0'}"));
-      }
-      cluster.appendTimes("p.healthy", second);
-      cluster.simulation.runFor(Duration.ofSeconds(1));
-    }
-
-    List<Long> counts = awaitValues("k");
-    assertThat(counts).hasSizeGreaterThan(20).hasSameSizeAs(cluster.getOutputs());
   }
 
   @Test
