@@ -98,7 +98,8 @@ final class PartitionReceipts {
       return new AppendResult.Refused(
           Reason.CONTENT_CONFLICT, subject + " was used for other content", lastSequence);
     }
-    if (skippedSequences.mayBeInDroppedRange(request.producerId(), request.sequence())) {
+    if (skippedSequences.mayBeInDroppedRange(
+        request.producerId(), request.sequence(), getMinRecordNumber())) {
       return new AppendResult.Refused(
           Reason.SEQUENCE_UNKNOWN,
           subject + " has no receipt, and may be in a range that was skipped after a restore",
@@ -208,11 +209,7 @@ final class PartitionReceipts {
         request.verdictOffset() > 0 && request.sequence() <= producers.getLastSequence(producerId);
     if (!request.isDecided() && isRestoreRecent()) {
       skippedSequences.addRange(
-          producerId,
-          receipt,
-          RestoreEpoch.fromGeneration(log.getWriter().getGeneration()).getMinRecordNumber(),
-          clock.getNowNanos(),
-          updates);
+          producerId, receipt, getMinRecordNumber(), clock.getNowNanos(), updates);
     }
     // An HTTP producer has one request in flight, so only its latest receipt is indispensable.
     updates.add(
@@ -319,5 +316,9 @@ final class PartitionReceipts {
 
   private static boolean isHttpProducer(String producerId) {
     return producerId.startsWith(Partitions.HTTP_PRODUCER_PREFIX);
+  }
+
+  private long getMinRecordNumber() {
+    return RestoreEpoch.fromGeneration(log.getWriter().getGeneration()).getMinRecordNumber();
   }
 }

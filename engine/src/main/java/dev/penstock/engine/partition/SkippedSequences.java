@@ -36,9 +36,15 @@ final class SkippedSequences {
         .min();
   }
 
-  /** Returns whether {@code sequence} can be in a range that the producer's window has dropped. */
-  boolean mayBeInDroppedRange(String producerId, long sequence) {
+  /**
+   * Returns whether {@code sequence} can be in a range that the producer's window has dropped since
+   * the latest restore. The marker of an earlier restore would cover the requests of the backup.
+   *
+   * @param minRecordNumber the start of the latest restore's band of record numbers
+   */
+  boolean mayBeInDroppedRange(String producerId, long sequence, long minRecordNumber) {
     return producers.listReceipts(ProducerTable.SKIPPED_PREFIX + producerId).stream()
+        .filter(range -> range.firstRecordNumber() >= minRecordNumber)
         .anyMatch(range -> isDropMarker(range) && range.sequence() < sequence);
   }
 
@@ -77,7 +83,7 @@ final class SkippedSequences {
               Comparator.comparingLong(range -> range.sequence() - 1 - range.contentHash()));
       long start = dropped.contentHash();
       int index = ranges.indexOf(dropped);
-      if (mayBeInDroppedRange(producerId, start + 1)) {
+      if (mayBeInDroppedRange(producerId, start + 1, minRecordNumber)) {
         ranges.remove(index);
       } else {
         ranges.set(index, createRange(dropped, start, start));

@@ -159,7 +159,7 @@ final class ChangeWatcher implements AutoCloseable {
             stateDropsByNodeId.isEmpty()
                 ? CompletableFuture.allOf()
                 : liveDrops
-                    .confirmDrops(stateDropsByNodeId)
+                    .confirmDrops(stateDropsByNodeId, job.isLast() && liveFailures.hasPassedEnd())
                     .thenAcceptAsync(findings::addAll, executor),
             job.isLast()
                 ? liveFailures

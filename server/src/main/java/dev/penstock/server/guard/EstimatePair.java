@@ -6,6 +6,7 @@ import dev.penstock.server.guard.LiveCounts.Period;
 import dev.penstock.server.guard.LiveEstimate.Bound;
 import dev.penstock.server.guard.StateDependencies.Selection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.OptionalDouble;
 import java.util.Set;
 
@@ -84,9 +85,29 @@ final class EstimatePair {
       return OptionalDouble.empty();
     }
     long outputCount = expected.getRouteCount(node, routeIndex);
+    if (hasConfirmedDeduplication(node, successor)) {
+      return OptionalDouble.of((double) outputCount / inputCount);
+    }
     return live.findOutputRatio(successor.nodeId(), routeIndex, Period.BEFORE).stream()
         .filter(ratio -> areSimilar(ratio * inputCount, (double) outputCount))
         .findFirst();
+  }
+
+  /**
+   * Returns whether both versions deduplicate the same records, and the live outputs of {@code
+   * successor} show that its temporary state represents the live one.
+   */
+  private boolean hasConfirmedDeduplication(FlowNode node, FlowNode successor) {
+    List<?> steps = StateDependencies.listDeduplicatingSteps(expected.getNodes(), node);
+    double inputCount = actual.sumInputs(successor, actual::getRouteCount);
+    long outputCount = actual.getRouteCount(successor, FlowTally.ALL_ROUTES);
+    return !steps.isEmpty()
+        && steps.equals(StateDependencies.listDeduplicatingSteps(actual.getNodes(), successor))
+        && inputCount == expected.sumInputs(node, expected::getRouteCount)
+        && findCurrentRatio(successor, FlowTally.ALL_ROUTES).stream()
+            .anyMatch(ratio ->
+                (ratio == 0) == (outputCount == 0)
+                    && areSimilar(ratio * inputCount, (double) outputCount));
   }
 
   /** Allows for two standard deviations of a small count. */

@@ -383,6 +383,15 @@ final class FlowComparison implements AutoCloseable {
         .map(Pair::getNodeId);
   }
 
+  Stream<RetimedWindow> streamRetimedWindows() {
+    return pairs.stream()
+        .flatMap(pair ->
+            Stream.ofNullable(pair.current())
+                .flatMap(current ->
+                    RetimedWindow.createIfRetimed(expected, pair.earlier(), actual, current)
+                        .stream()));
+  }
+
   /** Returns the junctions and relays whose live counts the estimates for {@code nodeIds} read. */
   Stream<String> streamUpstreamIds(Set<String> nodeIds) {
     Set<FlowNode> leaves = new HashSet<>();

@@ -36,7 +36,7 @@ final class FlowTally implements AutoCloseable {
   private static final int COPY_PAGE_BYTES = 1 << 20;
 
   /** A junction with a window has the routes {@code default} and {@code late} first. */
-  private static final int LATE_ROUTE_INDEX = 1;
+  static final int LATE_ROUTE_INDEX = 1;
 
   /** What is counted at a node. */
   enum Measure {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Checks the counts that depend on temporary state against those of the live junctions. The samples
@@ -32,20 +33,28 @@ record LiveDropCheck(
   private static final String UNEXCLUDED =
       "that is only an upper bound from the counts of the live junctions, because the samples ran on temporary state";
 
-  /** Returns the findings for the sampled {@code dropsByNodeId}. */
-  CompletableFuture<List<Finding>> confirmDrops(Map<String, Finding> dropsByNodeId) {
+  /**
+   * Returns the findings for the sampled {@code dropsByNodeId}.
+   *
+   * @param hasFinalCounts whether the junctions have processed the duration's records. Until then,
+   *     an unconfirmed drop has no finding, because later counts can confirm it
+   */
+  CompletableFuture<List<Finding>> confirmDrops(
+      Map<String, Finding> dropsByNodeId, boolean hasFinalCounts) {
     return readCounts(dropsByNodeId.keySet())
         .thenApplyAsync(
             live -> {
               Set<String> certainIds = describeDrops(live, Bound.LOWER, job.isLast()).keySet();
               Set<String> possibleIds = describeDrops(live, Bound.UPPER, job.isLast()).keySet();
               List<Finding> findings = new ArrayList<>();
-              dropsByNodeId.forEach((nodeId, drop) ->
-                  findings.add(
-                      certainIds.contains(nodeId)
-                              || (possibleIds.contains(nodeId) && hasDropBeforeState(nodeId))
-                          ? drop
-                          : new Finding(drop.description(), UNCONFIRMED)));
+              dropsByNodeId.forEach((nodeId, drop) -> {
+                if (certainIds.contains(nodeId)
+                    || (possibleIds.contains(nodeId) && hasDropBeforeState(nodeId))) {
+                  findings.add(drop);
+                } else if (hasFinalCounts) {
+                  findings.add(new Finding(drop.description(), UNCONFIRMED));
+                }
+              });
               return findings;
             },
             executor);
@@ -53,6 +62,23 @@ record LiveDropCheck(
 
   /** Returns a finding for each drop that the live state can have, except at {@code deletedIds}. */
   CompletableFuture<List<Finding>> findPossibleDrops(List<String> deletedIds) {
+    return findSelectionDrops(deletedIds)
+        .thenCombine(
+            findLateDrops(),
+            (first, second) -> Stream.concat(first.stream(), second.stream()).toList());
+  }
+
+  private CompletableFuture<List<Finding>> findLateDrops() {
+    List<RetimedWindow> windows =
+        comparisons.stream().flatMap(FlowComparison::streamRetimedWindows).toList();
+    return readCounts(windows.stream().map(RetimedWindow::nodeId).collect(Collectors.toSet()))
+        .thenApply(live ->
+            windows.stream()
+                .flatMap(window -> window.findDrop(live, job.maxOutputDrop()).stream())
+                .toList());
+  }
+
+  private CompletableFuture<List<Finding>> findSelectionDrops(List<String> deletedIds) {
     Set<String> nodeIds =
         comparisons.stream()
             .flatMap(FlowComparison::streamReselectedIds)

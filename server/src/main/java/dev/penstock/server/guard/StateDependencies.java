@@ -65,6 +65,27 @@ final class StateDependencies {
     return logic;
   }
 
+  /**
+   * Returns the steps that decide which records pass the last {@code deduplicate} of {@code node}.
+   * The list is empty without one, or if a step at or upstream of {@code node} has other state.
+   */
+  static List<JsonNode> listDeduplicatingSteps(List<FlowNode> nodes, FlowNode node) {
+    int index = node.getLogic().stepTypes().lastIndexOf("deduplicate");
+    boolean hasOtherState =
+        NodePairs.listUpstream(nodes, node::equals).stream()
+            .anyMatch(
+                other -> other.holdsRows() || other.hasStep("state") || other.hasStep("resample"));
+    return index < 0 || hasOtherState ? List.of() : pruneSteps(nodes, node, index, index);
+  }
+
+  /** Returns the steps that can make a record late at the {@code window} of {@code node}. */
+  static List<JsonNode> listTimingSteps(List<FlowNode> nodes, FlowNode node) {
+    int index = node.getLogic().stepTypes().indexOf("window");
+    return pruneSteps(nodes, node, index, index + 1).stream()
+        .filter(step -> !step.has("filter"))
+        .toList();
+  }
+
   /** Returns whether each record that does not fail leaves {@code node} once. */
   static boolean keepsAllRecords(FlowNode node) {
     return ONE_TO_ONE_STEP_TYPES.containsAll(node.getLogic().stepTypes());
@@ -111,7 +132,9 @@ final class StateDependencies {
     }
     if (step.has("window")) {
       return Stream.concat(
-              Stream.of("recordCount", "partial"),
+              step.path("window").has("gap")
+                  ? Stream.of("recordCount", "partial", "windowStart", "windowEnd")
+                  : Stream.of("recordCount", "partial"),
               step.path("window").path("aggregates").propertyNames().stream())
           .toList();
     }
@@ -145,8 +168,13 @@ final class StateDependencies {
         .filter(upstream -> !upstream.equals(node))
         .forEach(upstream -> earlier.addAll(listSteps(upstream).reversed()));
     for (JsonNode step : earlier) {
-      if (step.get("set") instanceof ObjectNode fields && index != ALL_STEPS) {
+      JsonNode assignments =
+          step.has("window") ? step.path("window").path("aggregates") : step.path("set");
+      if (assignments instanceof ObjectNode fields && index != ALL_STEPS) {
         fields.properties().removeIf(field -> !isRead(field.getKey(), readWords));
+      }
+      if (step.get("window") instanceof ObjectNode window && assignments.isEmpty()) {
+        window.remove("aggregates");
       }
       if (!step.has("drop") && !(step.has("set") && step.path("set").isEmpty())) {
         steps.addFirst(step);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the ranges of a replay without state in the order of ingest time. The empty ranges come
- * last, and are then extended to the ends of their logs. Blocks; confined to one thread.
+ * last, and are then extended to the ends of their logs, again after each delivered correction.
+ * Blocks; confined to one thread.
  */
 final class MergedRanges {
   interface EntryHandler {
@@ -28,6 +29,10 @@ final class MergedRanges {
   private final DeliveryPacer pacer;
   private final Map<Long, Range> rangesByPartition = new LinkedHashMap<>();
   private final List<Range> extensions = new ArrayList<>();
+  private final ExtensionLimit limit;
+
+  /** Whether this or an earlier runner can have delivered a point since the last extension. */
+  private boolean needsExtension = true;
 
   /** Null unless its readers are at the starts of {@link #rangesByPartition}. */
   private @Nullable PartitionMerger merger;
@@ -37,6 +42,7 @@ final class MergedRanges {
     this.context = context;
     this.redelivery = redelivery;
     this.pacer = pacer;
+    limit = new ExtensionLimit(context, 0);
     for (Range range : ranges) {
       if (range.offset() < range.endOffset()) {
         rangesByPartition.put(range.partitionId(), range);
@@ -62,11 +68,13 @@ final class MergedRanges {
       return input;
     }
     rangesByPartition.clear();
-    if (extensions.isEmpty()) {
+    if (extensions.isEmpty() || !needsExtension || !limit.tryStartExtension()) {
+      extensions.clear();
       return null;
     }
     // A live correction can precede the replayed output until the sink has that.
     pacer.flushRecords();
+    List<Range> laterExtensions = new ArrayList<>();
     for (Range range : extensions) {
       RangeReader reader = new RangeReader(context, range, Integer.MAX_VALUE);
       reader.extendRange();
@@ -75,10 +83,20 @@ final class MergedRanges {
             range.partitionId(),
             new Range(range.partitionId(), range.offset(), reader.getEndOffset(), 0, 0));
       }
+      laterExtensions.add(
+          new Range(range.partitionId(), reader.getEndOffset(), reader.getEndOffset(), 0, 0));
     }
     extensions.clear();
+    extensions.addAll(laterExtensions);
+    needsExtension = false;
     merger = null;
     return findNextInput();
+  }
+
+  /** Registers delivered corrections, which further live ones can precede. */
+  void addCorrections(int count) {
+    limit.addCorrections(count);
+    needsExtension = true;
   }
 
   /** Passes the next entry of a result of {@link #findNextInput} to {@code handler}. */

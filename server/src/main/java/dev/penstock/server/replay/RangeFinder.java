@@ -13,6 +13,7 @@ import dev.penstock.server.replay.ReplayCursor.Range;
 import dev.penstock.slice.Barrier;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -21,12 +22,20 @@ final class RangeFinder {
   private final ReplayContext context;
   private final NodeFlows flows;
   private final ReplayRequest request;
+  private final Map<Long, FlowGraph.Partition> locationsByLogId = new HashMap<>();
   private final List<Range> ranges = new ArrayList<>();
 
   /** The ingest time of the earliest entry in {@link #ranges}. */
   private long startNanos = Long.MAX_VALUE;
 
   RangeFinder(ReplayContext context) {
+    this(context, context.flows);
+  }
+
+  /** Reads the logs at the servers that {@code locations} names. */
+  RangeFinder(ReplayContext context, NodeFlows locations) {
+    ReplayedPartition.listPartitions(locations)
+        .forEach(partition -> locationsByLogId.put(partition.getId(), partition.partition()));
     this.context = context;
     flows = context.flows;
     request = context.request;
@@ -58,7 +67,7 @@ final class RangeFinder {
     }
     if (!ranges.isEmpty() && LaterCorrections.isNeeded(context)) {
       for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
-        LogReader reader = context.createReader(partition.partition());
+        LogReader reader = createReader(partition.partition());
         Inspector.EntryPage bounds = reader.readBounds();
         LogReader.Entry end = reader.searchEntry(bounds, request::hasEnded);
         long offset = end == null ? bounds.endOffset() : end.getOffset();
@@ -74,7 +83,7 @@ final class RangeFinder {
     List<Range> merged = new ArrayList<>();
     List<Range> extensions = new ArrayList<>();
     for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
-      LogReader reader = context.createReader(partition.partition());
+      LogReader reader = createReader(partition.partition());
       Inspector.EntryPage bounds = reader.readBounds();
       LogReader.Entry first =
           reader.searchEntry(bounds, origin -> origin.ingestTimeNanos() >= startNanos);
@@ -99,7 +108,7 @@ final class RangeFinder {
   /** Reports each ingestor that has dropped records from after the first requested one. */
   private void checkOtherIngestors() {
     for (ReplayedPartition partition : ReplayedPartition.listPartitions(flows)) {
-      LogReader reader = context.createReader(partition.partition());
+      LogReader reader = createReader(partition.partition());
       Inspector.EntryPage bounds = reader.readBounds();
       LogReader.Entry oldest =
           reader.findFirstEntry(
@@ -118,7 +127,7 @@ final class RangeFinder {
 
   private void findRanges(FlowGraph flow, FlowGraph.Layout layout) {
     for (FlowGraph.Partition partition : layout.partitions()) {
-      LogReader reader = context.createReader(partition);
+      LogReader reader = createReader(partition);
       Inspector.EntryPage bounds = reader.readBounds();
       LogReader.Entry oldest = reader.findFirstEntry(bounds.startOffset(), bounds.endOffset());
       if (oldest == null) {
@@ -207,5 +216,9 @@ final class RangeFinder {
     return next == null
         ? bounds.head().ingestTimeNanos() >= request.fromNanos()
         : request.hasStarted(next.getOrigin());
+  }
+
+  private LogReader createReader(FlowGraph.Partition partition) {
+    return context.createReader(locationsByLogId.getOrDefault(partition.log().logId(), partition));
   }
 }

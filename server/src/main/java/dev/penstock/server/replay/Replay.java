@@ -41,6 +41,7 @@ public final class Replay {
   private final ArrayDeque<Range> ranges;
   private final UpsertTable table;
   private final Map<Long, LaterCorrections> correctionsByPartition = new HashMap<>();
+  private final Map<Long, ExtensionLimit> limitsByPartition = new HashMap<>();
   private final @Nullable MergedRanges merged;
   private @Nullable SurplusOutputs surplus;
   private long maxSurplusBytes;
@@ -172,9 +173,15 @@ public final class Replay {
     }
     Range rest = readRange(range, reader, this::isStepOver, this::deliverCorrections);
     // A live correction can also precede a replayed one.
-    return rest == null && hasCorrectedSinceExtension
+    return rest == null
+            && hasCorrectedSinceExtension
+            && getExtensionLimit(range.partitionId()).tryStartExtension()
         ? new Range(range.partitionId(), reader.getEndOffset(), reader.getEndOffset(), 0, 0)
         : rest;
+  }
+
+  private ExtensionLimit getExtensionLimit(long partitionId) {
+    return limitsByPartition.computeIfAbsent(partitionId, _ -> new ExtensionLimit(context, 1));
   }
 
   /** Returns what remains of the range once {@code isOver}, or null. */
@@ -313,6 +320,11 @@ public final class Replay {
             redelivery.addOutputs(List.of(emitter), Map.of(emitter.nodeKey(), output));
             pacer.addRecords(rows.length);
             hasCorrectedSinceExtension = true;
+            if (merged != null) {
+              merged.addCorrections(rows.length);
+            } else {
+              getExtensionLimit(records.origin().partitionId()).addCorrections(rows.length);
+            }
           }
         });
     if (surplus != null) {
@@ -327,7 +339,9 @@ public final class Replay {
         outputs ->
             IntStream.range(0, outputs.getRowCount())
                 .forEach(row -> corrections.addOutput(outputs, row));
-    for (Range range : new RangeFinder(context).findRanges()) {
+    for (Range range :
+        context.callWithRetries(
+            () -> new RangeFinder(context, context.readCurrentFlows()).findRanges())) {
       if (partitionId == 0 || partitionId == range.partitionId()) {
         var _ =
             readRange(

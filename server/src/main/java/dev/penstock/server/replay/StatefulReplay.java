@@ -87,6 +87,7 @@ final class StatefulReplay implements AutoCloseable {
   private final @Nullable RaisedVersions raisedVersions;
   private final @Nullable StaleIntervals staleIntervals;
   private final @Nullable LaterCorrections laterCorrections;
+  private final ExtensionLimit extensionLimit;
   private @Nullable SurplusOutputs surplus;
   private @Nullable SurplusHeldOutputs heldSurplus;
 
@@ -226,6 +227,7 @@ final class StatefulReplay implements AutoCloseable {
         raisedVersions != null && pass == Pass.VERIFY
             ? new StaleIntervals(context, history, ranges, endRevision, this::checkMemory)
             : null;
+    extensionLimit = new ExtensionLimit(context, 0);
     laterCorrections =
         LaterCorrections.isNeeded(context) || LaterCorrections.mergesIngestors(context)
             ? new LaterCorrections(context)
@@ -387,7 +389,7 @@ final class StatefulReplay implements AutoCloseable {
 
   /**
    * A live correction can precede the replayed output until the sink has that, and a replayed
-   * correction too. Returns false once an extension has had none.
+   * correction too. Returns false once an extension has had none, or at the limit of extensions.
    */
   private boolean extendForCorrections() {
     if (pass != Pass.DELIVER
@@ -396,8 +398,11 @@ final class StatefulReplay implements AutoCloseable {
         || !needsExtension) {
       return false;
     }
-    pacer.flushRecords();
     needsExtension = false;
+    if (!extensionLimit.tryStartExtension()) {
+      return false;
+    }
+    pacer.flushRecords();
     plannedStepCount = Math.min(plannedStepCount, stepCount);
     extendRanges();
     return true;
@@ -703,6 +708,7 @@ final class StatefulReplay implements AutoCloseable {
           List.of(emitter), Map.of(emitter.nodeKey(), new Junction.Output(part, null, List.of())));
       pacer.addRecords(part.getRowCount());
       needsExtension = true;
+      extensionLimit.addCorrections(part.getRowCount());
       row += part.getRowCount();
     }
   }

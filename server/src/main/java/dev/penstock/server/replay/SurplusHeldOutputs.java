@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,9 @@ final class SurplusHeldOutputs implements AutoCloseable {
 
   private final DeliveredIntervals delivered;
   private final SinkKey sinkKey;
-  private final List<String> tagNames;
+  private final List<String> currentTagNames;
+  private final Function<Long, List<String>> formerTagNames;
+  private final Map<Long, List<String>> tagNamesByRevision = new HashMap<>();
 
   /** How much ingest time can lie between the two emissions of one output. */
   private final long horizonNanos;
@@ -55,7 +58,7 @@ final class SurplusHeldOutputs implements AutoCloseable {
   /** With {@link #matchesIntervals}, the intervals of the current entry, by their ids. */
   private final Map<String, byte[]> intervalsById = new HashMap<>();
 
-  private final Map<Schema, int[]> keyIndexesBySchema = new HashMap<>();
+  private final Map<List<Object>, int[]> keyIndexesBySchemaAndTags = new HashMap<>();
   private long nowNanos;
 
   private SurplusHeldOutputs(
@@ -65,7 +68,9 @@ final class SurplusHeldOutputs implements AutoCloseable {
       List<ReplayCursor.Range> ranges,
       ReplayJob replay) {
     sinkKey = new SinkKey(context);
-    tagNames = context.getEmitter().getLogic().tags();
+    currentTagNames = context.getEmitter().getLogic().tags();
+    formerTagNames =
+        revision -> SurplusOutputs.listTagNames(context, history.getPathHistory(), revision);
     matchesIntervals =
         context.raisesVersions()
             || (context.movesRowsBetweenWindows()
@@ -130,7 +135,7 @@ final class SurplusHeldOutputs implements AutoCloseable {
             ? outputs
             : correctionIds.replaceIds(outputs, new BitSet());
     for (int row = 0; row < records.getRowCount(); row++) {
-      long hash = hashIdentity(records, row);
+      long hash = hashIdentity(records, row, currentTagNames);
       if (unmatchedIdsByHash.remove(hash) == null || !hasUniqueIdentities()) {
         byte[] key = Longs.toByteArray(hash);
         replayed.putEntry(replayed.findAddress(key), key, nowNanos, new ByteWriter(0));
@@ -172,7 +177,11 @@ final class SurplusHeldOutputs implements AutoCloseable {
   }
 
   private void addDelivered(Records records, int row) {
-    long hash = hashIdentity(records, row);
+    long hash =
+        hashIdentity(
+            records,
+            row,
+            tagNamesByRevision.computeIfAbsent(records.getRevision(row), formerTagNames));
     int address = replayed.findAddress(Longs.toByteArray(hash));
     if (address == StateTable.ABSENT) {
       unmatchedIdsByHash.put(hash, records.getId(row));
@@ -186,11 +195,12 @@ final class SurplusHeldOutputs implements AutoCloseable {
   }
 
   /** Hashes the row's key at the sink, or else its interval or id. */
-  private long hashIdentity(Records records, int row) {
+  private long hashIdentity(Records records, int row, List<String> tagNames) {
+    Schema schema = records.batch().schema();
     Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
     int[] keyIndexes =
-        keyIndexesBySchema.computeIfAbsent(
-            records.batch().schema(), schema -> sinkKey.findIndexes(schema, tagNames));
+        keyIndexesBySchemaAndTags.computeIfAbsent(
+            List.of(schema, tagNames), _ -> sinkKey.findIndexes(schema, tagNames));
     if (keyIndexes.length > 0) {
       hasher.putLong(IdleKeyCheck.hashKey(records, row));
       for (Object value : sinkKey.readValues(records.batch(), keyIndexes, row)) {

@@ -174,7 +174,7 @@ final class SurplusOutputs implements AutoCloseable {
       return;
     }
     comparesSuffixes = isFormer;
-    formerTagNames = isFormer ? listTagNames(logicRevision) : currentTagNames;
+    formerTagNames = isFormer ? listTagNames(context, history, logicRevision) : currentTagNames;
     inputs = records;
     balances = new int[records.getRowCount()];
     try {
@@ -224,14 +224,13 @@ final class SurplusOutputs implements AutoCloseable {
     former.close();
   }
 
-  /** Call it only for a revision that has a former version. */
-  private List<String> listTagNames(long revision) {
-    PathDefinitions path = Objects.requireNonNull(history.findPeriod(revision)).path();
-    return Objects.requireNonNull(path.nodes().get(context.request.nodeId()))
-        .path("tags")
-        .valueStream()
-        .map(JsonNode::asString)
-        .toList();
+  /** Returns the emitter's {@code tags} at {@code revision}, or else the current ones. */
+  static List<String> listTagNames(ReplayContext context, PathHistory history, long revision) {
+    PathHistory.Period period = history.findPeriod(revision);
+    JsonNode emitter = period == null ? null : period.path().nodes().get(context.request.nodeId());
+    return emitter == null
+        ? context.getEmitter().getLogic().tags()
+        : emitter.path("tags").valueStream().map(JsonNode::asString).toList();
   }
 
   private void countOutputs(Map<Long, Junction.Output> outputs, int sign) {

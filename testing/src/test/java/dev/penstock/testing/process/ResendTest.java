@@ -155,6 +155,28 @@ final class ResendTest extends ClusterFixture {
     }
   }
 
+  /** The producer skips sequences with each request, as if they were times. */
+  @Test
+  void refusesAStoredRequestAsADuplicateAfterASecondRestore(@TempDir Path directory)
+      throws IOException {
+    createChange().putNode("again.in", INGESTOR + ", partitions: 1").commit();
+    Path firstArchive = directory.resolve("first.backup");
+    Path secondArchive = directory.resolve("second.backup");
+    runOn(cluster, "backup", firstArchive, "--max-pause", "5s");
+    try (TestCluster restored = TestCluster.start(directory.resolve("first"), 1, 1)) {
+      restored.runConfirmed("restore " + firstArchive);
+      for (long sequence = 10; sequence <= 600; sequence += 10) {
+        requireAccepted(restored, "again.in", sequence);
+      }
+      runOn(restored, "backup", secondArchive, "--max-pause", "5s");
+    }
+    try (TestCluster restored = TestCluster.start(directory.resolve("second"), 1, 1)) {
+      restored.runConfirmed("restore " + secondArchive);
+
+      assertThat(postRecords(restored, "again.in", 100).statusCode()).isEqualTo(409);
+    }
+  }
+
   @Test
   void deliversNoSecondCopyOfARequestAfterTheCut(@TempDir Path directory) throws IOException {
     createChange()

@@ -130,6 +130,31 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(replay.path("exact").asBoolean()).as(replay.toString()).isTrue();
   }
 
+  @Test
+  void countsThePointsOfFormerTagsBehindAWindow() throws IOException {
+    Pipeline pipeline = createPipeline("formerTags");
+    String graph =
+        """
+        pipelines:
+          formerTags:
+            nodes:
+              source: {kind: ingestor, key: key, schema: {key: string, value: int}}
+              step: {kind: junction, inputs: [source], steps: [%s, {set: {site: "1"}}]}
+              out: {kind: emitter, inputs: [step], format: influx, tags: [%%s], sink: {type: http, url: "%s"}}
+        """
+            .formatted(SUM, sink.getUrl("formerTags"));
+    String badRevision = pipeline.applyText(graph.formatted("site"));
+    pipeline.sendValues(7, 7);
+    pipeline.sendValues(140, 140);
+    waitUntil(() -> assertThat(sink.getLines("formerTags")).hasSize(1));
+    pipeline.applyText(graph.formatted(""));
+
+    JsonNode replay = replayFrom(pipeline, "formerTags", badRevision);
+
+    assertThat(replay.path("surplusOutputs").asInt()).as(replay.toString()).isOne();
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+  }
+
   /** Only if {@code isPausedEarly} has the sink no output of the bad revision. */
   @ParameterizedTest
   @CsvSource({

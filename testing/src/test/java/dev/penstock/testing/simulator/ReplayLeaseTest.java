@@ -6,6 +6,7 @@ import static dev.penstock.testing.simulator.ScriptedCluster.INGESTOR;
 import static dev.penstock.testing.simulator.ScriptedCluster.createNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.penstock.control.api.AdminCommand;
 import dev.penstock.control.api.NodeFlows;
 import dev.penstock.control.api.ReplayJob;
 import dev.penstock.control.api.ReplayPart;
@@ -18,7 +19,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Replays that are cancelled or superseded during a fault. */
 final class ReplayLeaseTest {
   private static final int RECORD_COUNT = 400;
+  private static final List<String> POINT_KEYS =
+      IntStream.range(0, 20).mapToObj(index -> "k" + index).toList();
 
   private final ScriptedCluster cluster = new ScriptedCluster(1);
 
@@ -151,30 +156,119 @@ final class ReplayLeaseTest {
   @Test
   void keepsAnInfluxCorrectionThatArrivesDuringAReplayWithoutAnEnd() {
     createPointPipeline();
-    cluster.appendRecords("p.in", IntStream.range(0, 20).mapToObj(index -> "k" + index).toList());
+    cluster.appendRecords("p.in", POINT_KEYS);
     cluster.applyChange(List.of(createJunction(2)));
     startReplay("open", 2, false);
     cluster.appendRecords("p.in", List.of("k19"));
     cluster.simulation.runFor(Duration.ofSeconds(30));
 
-    List<String> ids =
-        cluster.getOutputs().stream()
-            .filter(output -> "k19".equals(output.fields().get("key")))
-            .map(RunHistory.Output::id)
-            .toList();
+    List<String> ids = listPointIds("k19");
     assertThat(getReplay("open").state()).isEqualTo(ReplayJob.State.DONE);
     expectFailure("ops11-4", () -> assertThat(ids.getLast()).isNotEqualTo(ids.getFirst()));
   }
 
-  private void createPointPipeline() {
-    cluster.applyChange(
-        List.of(
-            createNode("p.in", "data-1", "'partitions': 1, " + INGESTOR),
-            createJunction(1),
+  /**
+   * All records of a key have one point, and arrive at least as fast as the replay delivers them.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "false, false, 500",
+    "false, true, 500",
+    "true, false, 500",
+    "false, false, 200",
+    "true, true, 200"
+  })
+  void endsAnInfluxReplayBesideASourceThatRepeatsATimestamp(
+      boolean hasState, boolean isMerged, int periodMillis) {
+    startClosedPointReplay(hasState, isMerged);
+
+    for (int count = 0;
+        count < 2000 && getReplay("closed").state() != ReplayJob.State.DONE;
+        count++) {
+      cluster.appendRecords("p.in", List.of("k0"));
+      cluster.simulation.runFor(Duration.ofMillis(periodMillis));
+    }
+
+    assertThat(getReplay("closed").state()).isEqualTo(ReplayJob.State.DONE);
+    assertThat(getReplay("closed").toString()).contains("repeating a timestamp");
+  }
+
+  /** The second correction of the last point arrives while the replay delivers the first ones. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void keepsAnInfluxCorrectionThatArrivesDuringReplayedCorrections(
+      boolean hasState, boolean isMerged) {
+    startClosedPointReplay(hasState, isMerged);
+    cluster.appendRecords("p.in", POINT_KEYS);
+    cluster.simulation.runFor(Duration.ofSeconds(15));
+    cluster.appendRecords("p.in", List.of("k19"));
+    cluster.simulation.runFor(Duration.ofSeconds(40));
+
+    List<String> ids = listPointIds("k19");
+    assertThat(getReplay("closed").state()).isEqualTo(ReplayJob.State.DONE);
+    assertThat(ids.getLast()).isEqualTo(ids.stream().distinct().toList().get(2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void deliversLaterInfluxCorrectionsAfterAMoveOfTheIngestor(boolean hasState, boolean isMerged) {
+    startClosedPointReplay(hasState, isMerged);
+    cluster.appendRecords("p.in", List.of("k19"));
+    cluster.simulation.runFor(Duration.ofSeconds(2));
+
+    String target =
+        cluster.getNode("p.in").instances().getFirst().replicas().stream()
+            .filter(name -> !name.equals("data-1"))
+            .findFirst()
+            .orElseThrow();
+    cluster.members.await(member ->
+        member.control().runCommand("operator", new AdminCommand.MovePrimary("p.in", 0, target)));
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+
+    List<String> ids = listPointIds("k19");
+    assertThat(getReplay("closed").state()).isEqualTo(ReplayJob.State.DONE);
+    assertThat(ids.getLast()).isNotEqualTo(ids.getFirst());
+  }
+
+  private List<String> listPointIds(String key) {
+    return cluster.getOutputs().stream()
+        .filter(output -> key.equals(output.fields().get("key")))
+        .map(RunHistory.Output::id)
+        .toList();
+  }
+
+  /** Replays {@link #POINT_KEYS} at 2 records per second. A second ingestor stays idle. */
+  private void startClosedPointReplay(boolean hasState, boolean isMerged) {
+    String state = hasState ? "{'state': {'n': {'initial': 0, 'update': 'state.n + 1'}}}, " : "";
+    IntFunction<Operation> junction =
+        value ->
             createNode(
-                "p.out",
-                "data-1",
-                "'kind': 'emitter', 'inputs': ['step'], 'format': 'influx', 'tags': [], 'sink': {'destination': 0}")));
+                "p.step",
+                "data-3",
+                "'kind': 'junction', 'inputs': ['in'%s], 'steps': [%s{'set': {'n': %d}}]"
+                    .formatted(isMerged ? ", 'other'" : "", state, value));
+    createPointPipeline(
+        createNode("p.other", "data-1", "'partitions': 1, " + INGESTOR), junction.apply(1));
+    cluster.appendRecords("p.in", POINT_KEYS);
+    cluster.applyChange(List.of(junction.apply(2)));
+    submitReplay(cluster, planReplay(cluster, "closed", 1, 2, 2, hasState, false));
+  }
+
+  private void createPointPipeline() {
+    createPointPipeline(createJunction(1));
+  }
+
+  private void createPointPipeline(Operation... nodes) {
+    cluster.applyChange(
+        Stream.concat(
+                Stream.of(nodes),
+                Stream.of(
+                    createNode("p.in", "data-1", "'partitions': 1, " + INGESTOR),
+                    createNode(
+                        "p.out",
+                        "data-1",
+                        "'kind': 'emitter', 'inputs': ['step'], 'format': 'influx', 'tags': [], 'sink': {'destination': 0}")))
+            .toList());
   }
 
   private void submitWithoutVerification(ReplayJob planned, String next) {
