@@ -41,6 +41,7 @@ class GuardTest {
   private static final String BAD_FILTER = "{'filter': 'value >= 95'}";
   private static final String HARMLESS = ", {'set': {'twice': 'value * 2'}}";
   private static final String WINDOW = "{'window': {'time': 'time', 'size': '1h'}}";
+  private static final String DEDUPLICATE = "{'deduplicate': {'fields': ['value'], 'within': '1h'}}";
   private static final String COUNT =
       "{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
 
@@ -512,7 +513,6 @@ class GuardTest {
     String below = COUNT + ", {'filter': 'state.count < 10000'}";
     String always = COUNT + ", {'filter': 'state.count > 0'}";
     String sort = ", {'sort': {'time': 'time', 'lateness': '1s', 'idleTimeout': '1s'}}";
-    String deduplicate = "{'deduplicate': {'fields': ['value'], 'within': '1h'}}";
     String smallDrop = "{'filter': 'value >= 5'}";
     String fullWindows = ", {'filter': 'recordCount > 10000'}";
     return Stream.of(
@@ -547,7 +547,7 @@ class GuardTest {
             Guard.State.FAILED, COUNT, COUNT + ", {'set': {'rate': '1 / (state.count / 20000)'}}"),
         // Only the live state has the values from 0 to 99.
         createChainCase(
-            Guard.State.FAILED, deduplicate + ";" + PASS, deduplicate + ";" + BAD_FILTER));
+            Guard.State.FAILED, DEDUPLICATE + ";" + PASS, DEDUPLICATE + ";" + BAD_FILTER));
   }
 
   /** A semicolon separates the steps of two junctions. */
@@ -623,6 +623,99 @@ class GuardTest {
     assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct().count())
         .isEqualTo(30_000);
     assertThat(guard.state()).as(guard.reason()).isIn(Guard.State.FAILED, Guard.State.REVERTED);
+  }
+
+  /** Only the records after the change have duplicates, so the earlier counts confirm nothing. */
+  @ParameterizedTest
+  @CsvSource({"value >= 190, REVERTED", "value >= 105, PASSED"})
+  void judgesAFilterBehindDeduplicateByItsCurrentCounts(String condition, Guard.State expectedState) {
+    createChain(DEDUPLICATE);
+    appendValues(0, 100);
+    ChangeView change =
+        applyGuarded(
+            "5s",
+            createNode("p.in", INGESTOR + ", 'partitions': 2"),
+            createChainNode(0, DEDUPLICATE + ", {'filter': '" + condition + "'}"));
+
+    for (int count = 0; count < 2; count++) {
+      cluster.submitToKeyPartition(cluster.getNode("p.in"), createBatch(100, 200));
+    }
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void waitsForTheLiveCountsOfAJunctionThatIsBehind() {
+    createChain(DEDUPLICATE);
+    appendValues(0, 100);
+    cluster.simulation.runFor(Duration.ofSeconds(1));
+    cluster.setPaused("p.n0", true);
+    ChangeView change =
+        applyGuarded("20s", createChainNode(0, DEDUPLICATE + ", {'filter': 'value >= 190'}"));
+    appendValues(100, 200);
+    cluster.simulation.runFor(Duration.ofSeconds(12));
+
+    cluster.setPaused("p.n0", false);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.REVERTED);
+  }
+
+  @Test
+  void passesAnAddedAggregateBehindDeduplicate() {
+    String steps = DEDUPLICATE + ", {'window': {'time': 'time', 'size': '1h'%s}}";
+    createChain(steps.formatted(""));
+    appendValues(0, 100);
+    ChangeView change =
+        applyGuarded("5s", createChainNode(0, steps.formatted(", 'aggregates': {'peak': {'max': 'value'}}")));
+
+    appendValues(100, 200);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.PASSED);
+  }
+
+  /** The sample from before the change lacks the key, whose live watermark is at 10 hours. */
+  @ParameterizedTest
+  @CsvSource({"0, FAILED", "36001, PASSED"})
+  void countsTheLiveLateRecordsOfARetimedWindow(int seconds, Guard.State expectedState) {
+    String steps = "{'set': {'time': 'timestamp(%d)'}}, " + WINDOW;
+    createChain(steps.formatted(36_000));
+    appendKey("k", 1);
+    appendKey("other", 5000);
+    appendKey("other", 5000);
+
+    Guard guard = appendAndWait(applyGuarded("5s", createChainNode(0, steps.formatted(seconds))));
+
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(expectedState);
+  }
+
+  @Test
+  void passesNoFilterOnTheLengthOfASession() {
+    createChain(
+        "{'set': {'time': 'timestamp(value)'}}, {'window': {'time': 'time', 'gap': '30s'}}",
+        "{'filter': 'true'}");
+    appendSessionValues(0, 3600);
+    appendKey("other", 5000);
+    appendKey("other", 5000);
+    ChangeView change =
+        applyGuarded("5s", createChainNode(1, "{'filter': 'int(windowEnd) - int(windowStart) < 1800'}"));
+
+    appendSessionValues(3600, 3700);
+
+    Guard guard = waitForOutcome(change);
+    assertThat(guard.state()).as(guard.reason()).isEqualTo(Guard.State.FAILED);
+  }
+
+  /** Appends every twentieth value of the range for each of 20 keys. */
+  private void appendSessionValues(long start, long end) {
+    appendBatch(
+        Batch.fromRows(
+            SCHEMA,
+            LongStream.range(start, end)
+                .mapToObj(value -> List.<Object>of("k" + value % 20, 0L, value))
+                .toList()));
   }
 
   /** The route has a tenth of the records, so a ratio to all of them would hide the drop. */
