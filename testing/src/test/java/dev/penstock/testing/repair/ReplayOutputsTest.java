@@ -155,6 +155,23 @@ class ReplayOutputsTest extends ReplayFixture {
     assertThat(replay.path("exact").asBoolean()).isFalse();
   }
 
+  @Test
+  void countsASurplusRecordThatASortHeldThroughTheRevert() throws IOException {
+    Pipeline pipeline = createPipeline("heldSurplus");
+    String steps = SORT + ", {filter: value > %d}";
+    pipeline.applyGraph(steps.formatted(10), "heldSurplus");
+    String badRevision = pipeline.applyGraph(steps.formatted(0), "heldSurplus");
+    pipeline.sendValues(7, 7);
+    String revertRevision = pipeline.applyGraph(steps.formatted(10), "heldSurplus");
+    pipeline.sendValues(140, 140);
+    waitUntil(() -> assertThat(sink.getValues("heldSurplus", "value")).contains(7L));
+
+    JsonNode replay =
+        replayFrom(pipeline, "heldSurplus", badRevision, "--before-revision", revertRevision);
+
+    expectFailure("ops12-8", () -> assertThat(replay.path("surplusOutputs").asInt()).isOne());
+  }
+
   /** Only if {@code isPausedEarly} has the sink no output of the bad revision. */
   @ParameterizedTest
   @CsvSource({

@@ -41,7 +41,8 @@ class GuardTest {
   private static final String BAD_FILTER = "{'filter': 'value >= 95'}";
   private static final String HARMLESS = ", {'set': {'twice': 'value * 2'}}";
   private static final String WINDOW = "{'window': {'time': 'time', 'size': '1h'}}";
-  private static final String DEDUPLICATE = "{'deduplicate': {'fields': ['value'], 'within': '1h'}}";
+  private static final String DEDUPLICATE =
+      "{'deduplicate': {'fields': ['value'], 'within': '1h'}}";
   private static final String COUNT =
       "{'state': {'count': {'initial': 0, 'update': 'state.count + 1'}}}";
 
@@ -628,7 +629,8 @@ class GuardTest {
   /** Only the records after the change have duplicates, so the earlier counts confirm nothing. */
   @ParameterizedTest
   @CsvSource({"value >= 190, REVERTED", "value >= 105, PASSED"})
-  void judgesAFilterBehindDeduplicateByItsCurrentCounts(String condition, Guard.State expectedState) {
+  void judgesAFilterBehindDeduplicateByItsCurrentCounts(
+      String condition, Guard.State expectedState) {
     createChain(DEDUPLICATE);
     appendValues(0, 100);
     ChangeView change =
@@ -668,7 +670,9 @@ class GuardTest {
     createChain(steps.formatted(""));
     appendValues(0, 100);
     ChangeView change =
-        applyGuarded("5s", createChainNode(0, steps.formatted(", 'aggregates': {'peak': {'max': 'value'}}")));
+        applyGuarded(
+            "5s",
+            createChainNode(0, steps.formatted(", 'aggregates': {'peak': {'max': 'value'}}")));
 
     appendValues(100, 200);
 
@@ -700,7 +704,8 @@ class GuardTest {
     appendKey("other", 5000);
     appendKey("other", 5000);
     ChangeView change =
-        applyGuarded("5s", createChainNode(1, "{'filter': 'int(windowEnd) - int(windowStart) < 1800'}"));
+        applyGuarded(
+            "5s", createChainNode(1, "{'filter': 'int(windowEnd) - int(windowStart) < 1800'}"));
 
     appendSessionValues(3600, 3700);
 

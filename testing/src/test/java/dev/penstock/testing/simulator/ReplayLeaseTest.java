@@ -216,9 +216,10 @@ final class ReplayLeaseTest {
     cluster.appendRecords("p.in", List.of("k19"));
     cluster.simulation.runFor(Duration.ofSeconds(2));
 
+    var instance = cluster.getNode("p.in").instances().getFirst();
     String target =
-        cluster.getNode("p.in").instances().getFirst().replicas().stream()
-            .filter(name -> !name.equals("data-1"))
+        instance.replicas().stream()
+            .filter(name -> !name.equals(instance.primary()))
             .findFirst()
             .orElseThrow();
     cluster.members.await(member ->
@@ -263,7 +264,8 @@ final class ReplayLeaseTest {
         Stream.concat(
                 Stream.of(nodes),
                 Stream.of(
-                    createNode("p.in", "data-1", "'partitions': 1, " + INGESTOR),
+                    Operation.put(
+                        "p.in", ("{'partitions': 1, " + INGESTOR + "}").replace('\'', '"')),
                     createNode(
                         "p.out",
                         "data-1",
