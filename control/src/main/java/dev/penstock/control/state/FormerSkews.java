@@ -9,8 +9,12 @@ import dev.penstock.graph.NodeLogic;
 import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.StreamChange;
 import dev.penstock.operator.Holder;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -18,19 +22,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes {@link StreamChange#excessSkewNanos} from a change and the retained ones before it. */
 public final class FormerSkews {
+  /** {@code remainingNanos} is its {@code maxClockSkew}, less the age of its change. */
+  private record FormerWindow(
+      PlanSummary.Windows windows, @Nullable GraphNode current, long remainingNanos) {}
+
   private final Graph graph;
   private final PlanSummary plan;
   private final long committedNanos;
 
-  /** The earlier changes that are recent enough to matter to one of the plan's windows. */
-  private final List<ChangeView> recentChanges;
+  private final Map<String, Long> skewNanosByJson = new HashMap<>();
+
+  /** Those of the plan and of the recent changes, by descending {@code remainingNanos}. */
+  private final List<FormerWindow> formerWindows = new ArrayList<>();
 
   /** {@code graph} is the result of {@code plan}. */
   public FormerSkews(ControlState state, Graph graph, PlanSummary plan, long committedNanos) {
     this.graph = graph;
     this.plan = plan;
     this.committedNanos = committedNanos;
-    recentChanges = listRecentChanges(state.history);
+    addFormerWindows(plan, 0);
+    for (ChangeView view : listRecentChanges(state.history)) {
+      addFormerWindows(Objects.requireNonNull(view.plan()), getAgeNanos(view));
+    }
+    formerWindows.sort(Comparator.comparingLong(FormerWindow::remainingNanos).reversed());
   }
 
   private List<ChangeView> listRecentChanges(ChangeHistory history) {
@@ -78,37 +92,35 @@ public final class FormerSkews {
       return 0;
     }
     GraphNode node = Objects.requireNonNull(graph.findNodeByKey(stream.nodeKey()));
-    long formerNanos =
-        recentChanges.stream()
-            .mapToLong(view ->
-                findSkewNanos(node, Objects.requireNonNull(view.plan()), stream.gainsRecords())
-                    - getAgeNanos(view))
-            .reduce(findSkewNanos(node, plan, stream.gainsRecords()), Math::max);
-    return Math.max(0, formerNanos - ownNanos);
+    for (FormerWindow former : formerWindows) {
+      if (former.remainingNanos <= ownNanos) {
+        break;
+      }
+      if (canHaveLostKeys(former, node, stream.gainsRecords())) {
+        return former.remainingNanos - ownNanos;
+      }
+    }
+    return 0;
   }
 
-  /**
-   * Returns the largest skew among the windows of {@code change} that can have lost keys to {@code
-   * node}, or 0.
-   *
-   * @param gainsRecords whether that includes the windows which still share an ingestor with it
-   */
-  private long findSkewNanos(GraphNode node, PlanSummary change, boolean gainsRecords) {
-    long skewNanos = 0;
+  private void addFormerWindows(PlanSummary change, long ageNanos) {
     for (PlanSummary.Windows windows : change.windows()) {
       GraphNode current = graph.findNodeByKey(windows.nodeKey());
       current = current == null ? graph.findNode(windows.node()) : current;
-      boolean isSibling =
-          current != null
-              && current.getLogic().hasWindow()
-              && !Collections.disjoint(
-                  graph.getFlows(current.nodeId()).keySet(),
-                  graph.getFlows(node.nodeId()).keySet());
-      if (isSibling ? gainsRecords : hasLostIngestor(windows, current, node)) {
-        skewNanos = Math.max(skewNanos, readSkewNanos(findDefinition(change, windows, current)));
-      }
+      long skewNanos = readSkewNanos(findDefinition(change, windows, current));
+      formerWindows.add(new FormerWindow(windows, current, skewNanos - ageNanos));
     }
-    return skewNanos;
+  }
+
+  /** {@code gainsRecords} includes the windows that still share an ingestor with {@code node}. */
+  private boolean canHaveLostKeys(FormerWindow former, GraphNode node, boolean gainsRecords) {
+    GraphNode current = former.current;
+    boolean isSibling =
+        current != null
+            && current.getLogic().hasWindow()
+            && !Collections.disjoint(
+                graph.getFlows(current.nodeId()).keySet(), graph.getFlows(node.nodeId()).keySet());
+    return isSibling ? gainsRecords : hasLostIngestor(former.windows, current, node);
   }
 
   /** A deleted window of the same pipeline can have read an ingestor that has been replaced. */
@@ -128,9 +140,13 @@ public final class FormerSkews {
         .orElse(current == null ? null : current.logicJson());
   }
 
+  private long readSkewNanos(@Nullable String json) {
+    return json == null ? 0 : skewNanosByJson.computeIfAbsent(json, FormerSkews::parseSkewNanos);
+  }
+
   /** Returns the {@code maxClockSkew} of a junction's {@code window}, or 0 if it has none. */
-  private static long readSkewNanos(@Nullable String json) {
-    NodeLogic logic = json == null || !json.contains("\"window\"") ? null : NodeLogic.of(json);
+  private static long parseSkewNanos(String json) {
+    NodeLogic logic = json.contains("\"window\"") ? NodeLogic.of(json) : null;
     if (logic == null || !logic.hasWindow() || logic.hasSilence()) {
       return 0;
     }
