@@ -29,14 +29,15 @@ final class FormerClusters {
 
   /**
    * Returns the positions that store {@code json} in place of earlier settings of its brokers. The
-   * value of other settings is the time in epoch milliseconds at which the source has left them.
+   * value of other settings is the time in epoch milliseconds at which the source has left them. It
+   * deletes the settings of other groups, whose removals have their own copy of the positions.
    */
   static Map<String, Long> createUpdate(
       KafkaSource source, JsonNode json, Map<String, Long> stored) {
     String prefix = formatPrefix(source);
     Map<String, Long> update = new HashMap<>();
     stored.forEach((name, value) -> {
-      if (name.startsWith(prefix)) {
+      if (name.startsWith(prefix) || (name.startsWith(PREFIX) && !hasGroup(name, source.group()))) {
         update.put(name, -1L);
       } else if (name.startsWith(PREFIX) && value == IN_USE) {
         update.put(name, System.currentTimeMillis());
@@ -54,15 +55,22 @@ final class FormerClusters {
     List<Former> sources = new ArrayList<>();
     long expiredMillis = System.currentTimeMillis() - OFFSET_RETENTION.toMillis();
     stored.forEach((name, value) -> {
-      if (name.startsWith(PREFIX) && !name.startsWith(formatPrefix(current))) {
-        JsonNode json = JsonMapper.shared().readTree(name.substring(name.lastIndexOf('\n') + 1));
-        KafkaSource source = KafkaSource.read(PropertyReader.of(json), "");
-        if (source.group().equals(current.group())) {
-          sources.add(new Former(source, value == IN_USE || value > expiredMillis));
-        }
+      if (name.startsWith(PREFIX)
+          && !name.startsWith(formatPrefix(current))
+          && hasGroup(name, current.group())) {
+        KafkaSource source = KafkaSource.read(PropertyReader.of(parseSettings(name)), "");
+        sources.add(new Former(source, value == IN_USE || value > expiredMillis));
       }
     });
     return sources;
+  }
+
+  private static boolean hasGroup(String name, String group) {
+    return parseSettings(name).path("group").asString("").equals(group);
+  }
+
+  private static JsonNode parseSettings(String name) {
+    return JsonMapper.shared().readTree(name.substring(name.lastIndexOf('\n') + 1));
   }
 
   private static String formatPrefix(KafkaSource source) {

@@ -438,7 +438,16 @@ final class KafkaOffsetsTest {
   }
 
   @Test
-  void commitsNothingToAGroupThatTheIngestorHasLeftEarlier() {
+  void commitsNothingToAGroupThatTheIngestorHasLeftEarlier() throws Exception {
+    assertFormerGroupIsUnchanged(false);
+  }
+
+  @Test
+  void commitsNothingToAFormerGroupWhoseNameIsReusedOnAnotherCluster() throws Exception {
+    assertFormerGroupIsUnchanged(true);
+  }
+
+  private void assertFormerGroupIsUnchanged(boolean reusesNameOnAnotherCluster) throws Exception {
     Map<String, Long> firstPositions = new ConcurrentHashMap<>();
     Map<String, Long> secondPositions = new ConcurrentHashMap<>();
     readAndFinish("p.first", firstPositions, 0);
@@ -452,6 +461,9 @@ final class KafkaOffsetsTest {
     readAndFinish("p.first", firstPositions, 2);
 
     ingestor.path("source").asObject().put("group", topic);
+    if (reusesNameOnAnotherCluster) {
+      finishOnAnotherCluster(firstPositions, false);
+    }
     assertThat(readAndFinish("p.second", secondPositions, 3)).containsExactly(2L, 3L);
   }
 
@@ -463,6 +475,11 @@ final class KafkaOffsetsTest {
     SourceConnection source = openSource("p.in", positions, numbers);
     waitUntil(() -> assertThat(numbers).contains(0L));
     closeSource(source);
+    finishOnAnotherCluster(positions, stopsFormerCluster);
+  }
+
+  private void finishOnAnotherCluster(Map<String, Long> positions, boolean stopsFormerCluster)
+      throws Exception {
     try (KafkaBroker other =
         new KafkaBroker("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")) {
       other.createTopic(topic, 1 << 20);
