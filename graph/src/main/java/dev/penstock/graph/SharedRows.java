@@ -5,6 +5,7 @@ import static dev.penstock.core.connector.SinkConnection.ROW_WRITERS_PROPERTY;
 import static dev.penstock.core.connector.SinkConnection.UNSHARED_FIELDS_PROPERTY;
 
 import dev.penstock.core.data.Field;
+import dev.penstock.core.data.Schema;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,16 +64,13 @@ public final class SharedRows {
       ObjectNode expected = stored.deepCopy().without(UNSHARED_FIELDS_PROPERTY);
       if (!others.isEmpty()) {
         ObjectNode fields = expected.putObject(UNSHARED_FIELDS_PROPERTY);
-        emitter.inputSchema().fields().stream()
-            .map(Field::name)
-            .filter(
-                name -> others.stream().anyMatch(other -> other.inputSchema().indexOf(name) < 0))
-            .forEach(name -> fields.put(name, true));
+        findUnsharedNames(emitter.inputSchema(), others).forEach(name -> fields.put(name, true));
       }
       stored.path(UNSHARED_FIELDS_PROPERTY).propertyNames().stream()
           .filter(name -> !expected.path(UNSHARED_FIELDS_PROPERTY).has(name))
           .forEach(name -> expected.withObjectProperty(FORMER_UNSHARED_PROPERTY).put(name, true));
-      others.forEach(other -> addRowWriter(graph, emitter, other, expected, endingsByFlow));
+      Set<Long> ingestorKeys = graph.getFlows(emitter.nodeId()).keySet();
+      others.forEach(other -> addRowWriter(graph, ingestorKeys, other, expected, endingsByFlow));
       if (!expected.equals(stored)) {
         updated.add(
             emitter.withSink(
@@ -83,13 +81,48 @@ public final class SharedRows {
     return updated;
   }
 
+  /** Returns those of {@code emitters} that may upsert the rows that {@code sink} upserts. */
+  public static List<GraphNode> selectRowWriters(GraphNode.Sink sink, List<GraphNode> emitters) {
+    String scope = IdSuffixes.getScope(sink.destination());
+    return emitters.stream()
+        .filter(other -> getIdScope(other).equals(scope) && hasUpsertKey(other))
+        .filter(other -> mayShareTable(sink, Objects.requireNonNull(other.sink())))
+        .filter(_ -> GraphJson.MAPPER.readTree(sink.sinkJson()).has("upsertKey"))
+        .toList();
+  }
+
   /**
-   * Adds the ids of {@code other} and the unshared fields that it lacks to {@code emitter}'s {@code
-   * sink}.
+   * Returns the {@code sinkJson} of a backlog with {@code schemas} and {@code ingestorKeys}, whose
+   * emitter has left the table, with the fields and ids of the {@code others} in {@code graph}.
+   */
+  public static String addRowWriters(
+      Graph graph,
+      String sinkJson,
+      List<Schema> schemas,
+      Set<Long> ingestorKeys,
+      List<GraphNode> others) {
+    ObjectNode sink = GraphJson.MAPPER.readTree(sinkJson).asObject();
+    schemas.stream()
+        .flatMap(schema -> findUnsharedNames(schema, others))
+        .forEach(name -> sink.withObjectProperty(FORMER_UNSHARED_PROPERTY).put(name, true));
+    Map<Flow, Set<String>> endingsByFlow = new HashMap<>();
+    others.forEach(other -> addRowWriter(graph, ingestorKeys, other, sink, endingsByFlow));
+    return sink.toString();
+  }
+
+  private static Stream<String> findUnsharedNames(Schema schema, List<GraphNode> others) {
+    return schema.fields().stream()
+        .map(Field::name)
+        .filter(name -> others.stream().anyMatch(other -> other.inputSchema().indexOf(name) < 0));
+  }
+
+  /**
+   * Adds the ids of {@code other} and the unshared fields that it lacks to the {@code sink} of an
+   * emitter with {@code ingestorKeys}.
    */
   private static void addRowWriter(
       Graph graph,
-      GraphNode emitter,
+      Set<Long> ingestorKeys,
       GraphNode other,
       ObjectNode sink,
       Map<Flow, Set<String>> endingsByFlow) {
@@ -98,10 +131,9 @@ public final class SharedRows {
             .flatMap(property -> sink.path(property).propertyNames().stream())
             .filter(name -> other.inputSchema().indexOf(name) < 0)
             .toList();
-    Map<Long, Flow> ownFlows = graph.getFlows(emitter.nodeId());
     for (Flow flow : graph.getFlows(other.nodeId()).values()) {
       String ingestorKey = Long.toString(flow.getIngestorKey());
-      if (ownFlows.containsKey(flow.getIngestorKey())
+      if (ingestorKeys.contains(flow.getIngestorKey())
           || sink.path(ROW_WRITERS_PROPERTY).has(ingestorKey)) {
         ObjectNode writers =
             sink.withObjectProperty(ROW_WRITERS_PROPERTY).withObjectProperty(ingestorKey);

@@ -106,6 +106,7 @@ final class RevisionEditor {
     if (commit.redirectBacklog()) {
       backlogs.redirectMovedEmitters(movedEmitters, view, suffixes);
     }
+    BacklogRowWriters.findUpdatedNodes(state, edit).forEach(this::putNode);
     addPredecessors(
         edit.flows().stream()
             .filter(flow -> flow.version() != null)

@@ -1,6 +1,5 @@
 package dev.penstock.testing.connector;
 
-import static dev.penstock.testing.KnownBugs.expectFailure;
 import static dev.penstock.testing.connector.ExternalServer.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -82,27 +82,53 @@ class PostgresSharedRowTest {
   }
 
   /** With {@code schema}, the new emitter has another destination, and waits for no backlog. */
-  @Test
-  void setsAFieldFromTheBacklogOfARemovedEmitter() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"removed, 190", "moved, 190", "edited, 190", "superseded, 230"})
+  void ordersAFieldOfABacklogWhoseEmitterHasLeftTheTable(String name, String expected)
+      throws Exception {
     server.execute(
-        "CREATE TABLE removed (_id text, k text UNIQUE, volts bigint CONSTRAINT blocker CHECK (volts IS NULL), sag boolean)");
+        "CREATE TABLE %1$s (_id text, k text UNIQUE, volts bigint CONSTRAINT blocker CHECK (volts <> 190), sag boolean); CREATE TABLE %1$s_next (LIKE %1$s INCLUDING INDEXES)"
+            .formatted(name));
     cluster.applyChange(
         Map.of(
-            "removed.in", defineIngestor(1),
-            "removed.key", defineJunction("{drop: [volts]}"),
-            "removed.all", defineEmitter("removed", "in")));
-    sendRecord("removed", 1, 190);
-    JsonNode narrow = defineEmitter("removed", "key");
-    narrow.withObject("/sink").put("schema", "public");
-    long revision = cluster.applyChange(List.of("removed.all"), Map.of("removed.narrow", narrow));
-    sendRecord("removed", 2, 230);
-    waitUntil(() -> assertThat(readRow("removed")).isNotNull());
+            name + ".in", defineIngestor(1),
+            name + ".key", defineJunction("{drop: [volts]}"),
+            name + ".idle", defineJunction("{filter: volts > 900}, {drop: [volts]}"),
+            name + ".all", defineEmitter(name, "in")));
+    sendRecord(name, 1, 190);
+    JsonNode narrow = defineEmitterWithSchema(name, "key");
+    long revision =
+        switch (name) {
+          case "removed" ->
+              cluster.applyChange(List.of("removed.all"), Map.of("removed.narrow", narrow));
+          case "moved" -> {
+            cluster.applyChange(Map.of("moved.all", defineEmitter("moved_next", "in")));
+            yield cluster.applyChange(Map.of("moved.narrow", narrow));
+          }
+          case "edited" -> {
+            narrow.withObject("/sink").putArray("keepColumns").add("volts");
+            yield cluster.applyChange(Map.of("edited.all", narrow));
+          }
+          default ->
+              cluster.applyChange(
+                  List.of("superseded.all"),
+                  Map.of(
+                      "superseded.full", defineEmitterWithSchema(name, "in"),
+                      "superseded.narrow", defineEmitterWithSchema(name, "idle")));
+        };
+    sendRecord(name, 2, 230);
+    waitUntil(() -> assertThat(readRow(name)).isNotNull());
 
-    server.execute("ALTER TABLE removed DROP CONSTRAINT blocker");
+    server.execute("ALTER TABLE %s DROP CONSTRAINT blocker".formatted(name));
 
-    cluster.waitUntilRetired(revision);
-    String row = readRow("removed");
-    expectFailure("io11-7", () -> assertThat(row).isEqualTo("190"));
+    cluster.waitUntilRetired(name.equals("moved") ? revision - 1 : revision);
+    assertThat(readRow(name)).isEqualTo(expected);
+  }
+
+  private JsonNode defineEmitterWithSchema(String table, String input) {
+    JsonNode emitter = defineEmitter(table, input);
+    emitter.withObject("/sink").put("schema", "public");
+    return emitter;
   }
 
   private void applyPipeline(String name, String narrowSteps) throws Exception {
