@@ -36,6 +36,7 @@ final class DeliveredOutputs {
   private final Map<Long, Long> startNumbers = new HashMap<>();
 
   private final Map<Long, Long> endNumbers = new HashMap<>();
+  private boolean hasReachedRange;
 
   /** {@code listener} receives each output of the range, as records and a row of them. */
   DeliveredOutputs(
@@ -76,6 +77,7 @@ final class DeliveredOutputs {
   }
 
   void passEntry(Origin origin) {
+    hasReachedRange |= request.hasStarted(origin);
     if (request.hasEnded(origin)) {
       endNumbers.putIfAbsent(origin.partitionId(), origin.firstRecordNumber());
     } else if (request.hasStarted(origin) || isAfterStart(origin.ingestTimeNanos())) {
@@ -83,9 +85,13 @@ final class DeliveredOutputs {
     }
   }
 
-  /** An ingestor outside the scope of the bad change keeps its earlier revision. */
+  /**
+   * An ingestor outside the scope of the bad change keeps its earlier revision. As in the replay,
+   * its records belong to the warm-up until another ingestor has reached the range.
+   */
   private boolean isAfterStart(long timeNanos) {
-    return versionsByRevision.lastKey() >= request.fromRevision()
+    return hasReachedRange
+        && versionsByRevision.lastKey() >= request.fromRevision()
         && timeNanos >= request.fromNanos();
   }
 
