@@ -5,6 +5,10 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 - A `time` expression that the leader cannot trace, together with a meter's stuck clock, may bring back windows5-1.
 - An edit of the `counter` of a `resample` may keep the former reads.
 - A replay's warm-up may skip a renamed ingestor's released middle layout.
+- `backlog redirect` of an upsert into a table whose other emitter lacks a field, or an emitter's return to its former table, may lose that field as in io11-7.
+- A second edit while a copy of a source's progress is pending may make that source finish at its broker again.
+- A guard may pass a filter on `version`, `change` or `silent`. A merged InfluxDB replay may miss an edit of another ingestor's filter.
+- `DeferredKeys.finishBatch` clears keys without counting them as missing.
 
 Five further leads were run, and all were shown:
 

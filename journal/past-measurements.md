@@ -124,3 +124,66 @@ near the end of the burst, the oldest record was 178 s late, and three servers w
 the median flow's largest latency rose from 0.15 to 0.8 s. The largest RSS was 1,368 MiB. The sources' machines were busy
 too, so 6.9M is a lower bound. A second run, at `bc2662e`, has no verdict, because one source ran out of memory for its unsent
 readings. In it twelve servers were declared silent, and the largest RSS was 1,477 MiB.
+
+## One machine, up to 0.4.0
+
+`single`:
+
+| | `a9158082` |
+| --- | --- |
+| Readings per CPU-second, thousands | 474, 511, 520 |
+| Latency p50, ms | 6.9, 6.7, 6.5 |
+| Latency p99, ms | 14.8, 14.4, 12.4 |
+| Change stall maximum, ms | 44, 35, 3 |
+| Submission to active, median, ms | 30, 27, 26 |
+| Submission to active, maximum, ms | 100, 79, 79 |
+| Largest RSS, MiB | 852, 858, 859 |
+
+That is 5 to 9% fewer readings per CPU-second than the alternating runs of 0.3.0. Three further runs gave 491,000, 524,000 and 487,000, and a p99 of
+1,065 (on a contended host), 13.1 and 13.1 ms. A later commit was measured only on [a contended machine](#a-contended-machine), and was slower.
+
+`acceptance`:
+
+| Milliseconds | `b04d07a7`† |
+| --- | --- |
+| Latency p50 | 12.1, 18.6, 13.6 |
+| Latency p99 | 44, 61, 52 |
+| Change stall maximum, 14 to 19 changes outside faults | 26, 49, 37 |
+| Raw maximum in those changes' windows | 41, 92, 74 |
+| Raw maximum with no change, of all flows | 168, 247, 263 |
+| Change stall maximum during a fault | 316, 467, 773 |
+| Submission to active, median | 30, 51, 42 |
+| Submission to active, maximum | 156, 170, 168 |
+| Largest p99 increase outside the scope | 622, 138, 212 |
+| Flows beyond P9's bound, of 781 | 465, 212, 466 |
+| Stall at the killed primary | 316, 467, 773 |
+| Stall at the killed leader | 234, 280, 458 |
+| Readings per CPU-second, thousands | 27.3, 25.7, 26.3 |
+| Largest RSS, MiB | 718, 700, 704 |
+
+This release was measured only on [a contended machine](#a-contended-machine). Every run above misses P9, whose bound on one machine is 25% + 10 ms. The host was contended during the second run.
+
+### A contended machine
+
+The latest commit measured, `99de8f9a`, alternated with 0.3.0. The `single` and `acceptance` commands above ran side by side, on 12 and 20 cores.
+In each run of about 80 s the virtual processors waited 207 to 590 s for the host, so the latencies do not describe an idle machine.
+
+| | `99de8f9a` | 0.3.0 |
+| --- | --- | --- |
+| Wait for the host, s | 473, 386, 207 | 590, 321, 252 |
+| `single`: readings per CPU-second, thousands | 448, 479, 469 | 595 (overloaded), 516, 505 |
+| Latency p99, ms | 4,653, 786, 166 | 14,680, 110, 54 |
+| Change stall maximum, ms | 1,274, 873, 322 | 1,332, 155, 107 |
+| Submission to active, median, ms | 57, 80, 66 | 147, 58, 54 |
+| Reports of P11's time bound | 8, 11, 2 | 45, 0, 0 |
+| Largest RSS, MiB | 1,356, 828, 833 | 764, 542, 549 |
+| `acceptance`: readings per CPU-second, thousands | 31.6, 33.4, 31.1 | 39.0, 33.3, 32.5 |
+| Latency p99, ms | 309, 279, 166 | 2,179, 145, 133 |
+| Change stall maximum outside faults, ms | 70, 408, 155 | 1,996, 180, 332 |
+| Submission to active, median, ms | 78, 103, 75 | 168, 96, 83 |
+| Flows beyond P9's bound | 0, 685, 187 | 120, 671, 169 |
+| Raw maximum at the killed primary, ms | 2,863, 3,571, 1,686 | 3,834, 3,928, 1,283 |
+| Largest RSS, MiB | 991, 942, 985 | 1,055, 736, 704 |
+
+In the last two pairs `single` has 7% fewer readings per CPU-second than 0.3.0, and both workloads have a higher p99 and RSS.
+These runs cannot separate a regression in latency from the contention.

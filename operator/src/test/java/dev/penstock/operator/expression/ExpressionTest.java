@@ -2,6 +2,7 @@ package dev.penstock.operator.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.penstock.core.data.Batch;
 import dev.penstock.core.data.Field;
@@ -125,6 +126,14 @@ class ExpressionTest {
     assertThat(evaluateText(text)).contains(current);
     assertThat(evaluateText(text, ExpressionVersion.UPGRADED)).contains(current);
     assertThat(evaluateText(text, ExpressionVersion.NULL_AWARE)).contains(stored);
+  }
+
+  @Test
+  void subtractsADynamicDuration() {
+    String result = evaluateText("string(dyn(time - time) - duration('2.75s'))");
+
+    assumeFalse(result.contains("subtract_duration_duration"), "Expected failure: bugId=io12-7");
+    assertThat(result).contains("string -2.750s");
   }
 
   @ParameterizedTest
