@@ -9,4 +9,4 @@ of the junction and of the emitter do not, nor do a rename or an inserted juncti
 
 **Cost.** None. A successor whose `sink` has other properties, or that a further change adds, is still ignored.
 
-**Test.** `GuardTest.passesNoDropBehindStateAfterALaterEdit`, whose case `replacement` fails without it.
+**Test.** `GuardTest.passesNoDropBehindStateAfterALaterEdit`, whose case `replacement` fails without it. `lateReplacement` is the expected failure.

@@ -1,5 +1,6 @@
 package dev.penstock.testing.simulator;
 
+import static dev.penstock.testing.KnownBugs.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.penstock.control.api.ChangeRequest;
@@ -589,6 +590,7 @@ class GuardTest {
         "emitter",
         "rename",
         "replacement",
+        "lateReplacement",
         "insertion"
       })
   void passesNoDropBehindStateAfterALaterEdit(String laterEdit) {
@@ -602,9 +604,14 @@ class GuardTest {
     appendValues(0, 100);
     String emitter =
         "'kind': 'emitter', 'inputs': ['%s'], 'sink': {'type': 'simulated', 'destination': 0}%s";
+    boolean isLate = laterEdit.equals("lateReplacement");
+    if (isLate) {
+      cluster.applyChange(List.of(Operation.delete("p.out")));
+    }
 
     cluster.applyChange(
         switch (laterEdit) {
+          case "lateReplacement" -> List.of(createNode("p.next", emitter.formatted("n2", "")));
           case "upstream" -> List.of(createChainNode(0, PASS + HARMLESS));
           case "guarded" -> List.of(createChainNode(1, below + HARMLESS));
           case "downstream" -> List.of(createChainNode(2, PASS + HARMLESS));
@@ -623,7 +630,16 @@ class GuardTest {
     Guard guard = appendAndWait(change);
     assertThat(cluster.getOutputs().stream().map(RunHistory.Output::id).distinct().count())
         .isEqualTo(30_000);
-    assertThat(guard.state()).as(guard.reason()).isIn(Guard.State.FAILED, Guard.State.REVERTED);
+    Runnable assertion =
+        () ->
+            assertThat(guard.state())
+                .as(guard.reason())
+                .isIn(Guard.State.FAILED, Guard.State.REVERTED);
+    if (isLate) {
+      expectFailure("leads12-3", assertion);
+    } else {
+      assertion.run();
+    }
   }
 
   /** Only the records after the change have duplicates, so the earlier counts confirm nothing. */
