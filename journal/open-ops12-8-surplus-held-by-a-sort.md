@@ -1,8 +1,8 @@
-# ops12-8: a replay misses the surplus of records that a `sort` held through a revert
+# ops12-8: a replay misses the surplus of held records whose fields a revert changes
 
-An independent test of replays loosened a filter behind a `sort` in the same junction, and reverted it while the sort held 10 records. They passed the bad filter, and the replay had `surplusOutputs: 0` and `exact: true`.
-With the filter in the next junction, all are counted.
+[The fix](ops12-8-surplus-held-by-a-sort.md) lets the former evaluation release a sort's rows under each version with the same fields. If the bad change also added or removed a field before the sort, the rows have another encoding, and stay held.
 
-The former evaluation seems to lose the held rows in `DeliveredIntervals.passChange`: they never reach `DeliveredOutputs.evaluateHeldRows`. Reading that code and `ScratchJunctions.replaceFlows` did not locate the cause, and no fix was attempted.
+A fix must decode each row with its own version. `Holder.passBarrier` stores that logic, but `StepHolder.emitWithSweep` and `FlowEvaluator.evaluateEmission` assume a store without barriers. That is not built.
+The graphs that compute the ids of windows keep the default hash. Whether a sort's edit alters the ids of a window behind it is not tested.
 
-Expected failure: `ReplayOutputsTest.countsASurplusRecordThatASortHeldThroughTheRevert`.
+Expected failure: `ReplayOutputsTest.countsAHeldSurplusRecordWithAFieldThatTheRevertRemoves`.

@@ -3,8 +3,10 @@ package dev.penstock.server.replay;
 import static dev.penstock.server.response.Futures.awaitResult;
 
 import com.google.common.collect.Maps;
+import com.google.common.hash.Hashing;
 import dev.penstock.control.api.ChangeView;
 import dev.penstock.control.api.FlowGraph;
+import dev.penstock.core.data.Field;
 import dev.penstock.engine.program.FlowEvaluator;
 import dev.penstock.graph.FlowNode;
 import dev.penstock.graph.Graph;
@@ -18,7 +20,10 @@ import dev.penstock.graph.PlanSummary;
 import dev.penstock.graph.Planner;
 import dev.penstock.graph.Restoration;
 import dev.penstock.graph.StreamChange;
+import dev.penstock.operator.Junction;
+import dev.penstock.operator.StateLineage;
 import dev.penstock.operator.expression.ExpressionVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +72,7 @@ final class FormerGraphs {
   private final boolean reachesEmitter;
   private final boolean wasRedirected;
   private final Planner planner;
+  private final Function<FlowNode, Junction> junctions;
   private final ExpressionHistory expressions;
   private final Map<String, FlowNode> currentNodes;
   private final List<Version> versions = new ArrayList<>();
@@ -94,6 +101,7 @@ final class FormerGraphs {
     this.context = context;
     this.reachesEmitter = reachesEmitter;
     planner = new Planner(context.services.compiler(), context.services.connectors());
+    junctions = context.services.createJunctionCache();
     currentNodes = Maps.uniqueIndex(context.listNodes(), FlowNode::nodeId);
     List<ChangeView> changes = readChanges(firstRevision);
     expressions = new ExpressionHistory(context);
@@ -214,10 +222,36 @@ final class FormerGraphs {
   /** Gives {@code node} its current key, and replaces the relay that stands for the emitter. */
   private FlowNode adaptNode(FlowNode node) {
     FlowNode keyed = node.withNodeKey(getKey(node.nodeId(), node.nodeKey()));
+    if (reachesEmitter && keyed.getLogic().hasSort()) {
+      return replaceSortHash(keyed);
+    }
     FlowNode emitter = context.getEmitter();
     return keyed.nodeKey() == emitter.nodeKey() && isEmitterTarget(node.nodeId())
         ? FormerFlowPlanner.adaptNode(node, emitter, emitter.logicJson())
         : keyed;
+  }
+
+  /**
+   * Lets {@code sort} release the rows of each version with the same fields. The default hash
+   * covers the whole junction, and temporary state stores no earlier logic that could decode them.
+   */
+  private FlowNode replaceSortHash(FlowNode sort) {
+    List<Field> fields =
+        Objects.requireNonNull(junctions.apply(sort).getWindowFormat()).recordFields();
+    long hash = Hashing.sha256().hashString(fields.toString(), StandardCharsets.UTF_8).asLong();
+    StateLineage planned = StateLineage.readFromLogic(GraphJson.MAPPER.readTree(sort.logicJson()));
+    StateLineage lineage =
+        new StateLineage(
+            planned.tableIds(),
+            new StateLineage.WindowEncoding(hash, fields),
+            planned.inheritsWindowTable(),
+            planned.followsFormerWindow());
+    return sort.deriveVersion(
+        sort.signature(),
+        sort.nodeId(),
+        lineage.addToLogic(sort.logicJson()),
+        sort.inputs(),
+        sort.destination());
   }
 
   /** Returns the graph after a change that had {@code plan}. */

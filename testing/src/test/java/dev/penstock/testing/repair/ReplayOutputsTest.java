@@ -157,19 +157,34 @@ class ReplayOutputsTest extends ReplayFixture {
 
   @Test
   void countsASurplusRecordThatASortHeldThroughTheRevert() throws IOException {
-    Pipeline pipeline = createPipeline("heldSurplus");
-    String steps = SORT + ", {filter: value > %d}";
-    pipeline.applyGraph(steps.formatted(10), "heldSurplus");
-    String badRevision = pipeline.applyGraph(steps.formatted(0), "heldSurplus");
-    pipeline.sendValues(7, 7);
-    String revertRevision = pipeline.applyGraph(steps.formatted(10), "heldSurplus");
-    pipeline.sendValues(140, 140);
-    waitUntil(() -> assertThat(sink.getValues("heldSurplus", "value")).contains(7L));
+    JsonNode replay = replayHeldRecords("heldSurplus", "");
 
-    JsonNode replay =
-        replayFrom(pipeline, "heldSurplus", badRevision, "--before-revision", revertRevision);
+    assertThat(replay.path("surplusOutputs").asInt()).as(replay.toString()).isOne();
+    assertThat(replay.path("exact").asBoolean()).isFalse();
+  }
+
+  @Test
+  void countsAHeldSurplusRecordWithAFieldThatTheRevertRemoves() throws IOException {
+    JsonNode replay = replayHeldRecords("heldField", "{set: {extra: value}}, ");
 
     expectFailure("ops12-8", () -> assertThat(replay.path("surplusOutputs").asInt()).isOne());
+  }
+
+  /**
+   * A sort holds the values 7 and 14 through the revert of a filter behind it. Both pass the bad
+   * filter, and only 14 passes the current one. The bad revision starts with {@code badSteps}.
+   */
+  private JsonNode replayHeldRecords(String name, String badSteps) throws IOException {
+    Pipeline pipeline = createPipeline(name);
+    String steps = SORT + ", {filter: value > %d}";
+    pipeline.applyGraph(steps.formatted(10), name);
+    String badRevision = pipeline.applyGraph(badSteps + steps.formatted(0), name);
+    pipeline.sendValues(7, 7);
+    pipeline.sendValues(14, 14);
+    String revertRevision = pipeline.applyGraph(steps.formatted(10), name);
+    pipeline.sendValues(140, 140);
+    waitUntil(() -> assertThat(sink.getValues(name, "value")).contains(7L, 14L));
+    return replayFrom(pipeline, name, badRevision, "--before-revision", revertRevision);
   }
 
   /** Only if {@code isPausedEarly} has the sink no output of the bad revision. */
