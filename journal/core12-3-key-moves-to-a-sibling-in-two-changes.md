@@ -8,4 +8,7 @@ An independent test of the fix of [history-92](history-92-complete-window-in-a-s
 
 **Test.** `WindowCompletenessTest.completesNoWindowThatASiblingWithALargerSkewHasLostInAnEarlierChange`.
 
-**Cost.** New keys are also partial until the sibling's `maxClockSkew` has passed since its change, if that change moved no key.
+**A regression.** A test of that fix (last13-2) showed that any earlier edit of the sibling made all windows partial for its `maxClockSkew`. An earlier change now counts only if the planner found that it can move the sibling's keys
+(`completesAWindowBesideASiblingWhoseEarlierEditHasMovedNoKey`). By reading, that misses a change which can only remove records, or which the sibling got as its ingestor's only window. That stays open, without a test.
+
+**Cost.** Windows are partial until the sibling's `maxClockSkew` has passed since an edit of its filters, also if that edit moved none of their keys.

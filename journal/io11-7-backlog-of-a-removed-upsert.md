@@ -8,4 +8,7 @@
 
 **Test.** `PostgresSharedRowTest.ordersAFieldOfABacklogWhoseEmitterHasLeftTheTable`.
 
+**A regression.** A test of that fix (last13-1) showed that the backlog overwrote the newer values of two successors with one field each. A field is now marked only if every successor lacks it
+(`keepsTheNewerValuesOfSuccessorsThatDivideTheFieldsOfABacklog`). Two cases stay open, without a test: a field that only an idle successor has is lost as before, and a mark stays if a successor later gains the field.
+
 **Cost.** A change with an emitter in its scope scans the stored nodes once. A redelivery of such a backlog can restore an earlier value of a marked field until it reaches the newest record again.

@@ -104,6 +104,8 @@ public final class SharedRows {
     ObjectNode sink = GraphJson.MAPPER.readTree(sinkJson).asObject();
     schemas.stream()
         .flatMap(schema -> findUnsharedNames(schema, others))
+        // A mark would let the backlog overwrite the newer value of a successor.
+        .filter(name -> others.stream().allMatch(other -> other.inputSchema().indexOf(name) < 0))
         .forEach(name -> sink.withObjectProperty(FORMER_UNSHARED_PROPERTY).put(name, true));
     Map<Flow, Set<String>> endingsByFlow = new HashMap<>();
     others.forEach(other -> addRowWriter(graph, ingestorKeys, other, sink, endingsByFlow));

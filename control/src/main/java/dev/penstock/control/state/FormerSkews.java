@@ -17,14 +17,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes {@link StreamChange#excessSkewNanos} from a change and the retained ones before it. */
 public final class FormerSkews {
-  /** {@code remainingNanos} is its {@code maxClockSkew}, less the age of its change. */
+  /**
+   * A window in the scope of a change.
+   *
+   * @param remainingNanos its {@code maxClockSkew}, less the age of that change
+   * @param canMoveKeys false if that is an earlier change, which has kept its selection of records
+   */
   private record FormerWindow(
-      PlanSummary.Windows windows, @Nullable GraphNode current, long remainingNanos) {}
+      PlanSummary.Windows windows,
+      @Nullable GraphNode current,
+      long remainingNanos,
+      boolean canMoveKeys) {}
 
   private final Graph graph;
   private final PlanSummary plan;
@@ -40,9 +50,9 @@ public final class FormerSkews {
     this.graph = graph;
     this.plan = plan;
     this.committedNanos = committedNanos;
-    addFormerWindows(plan, 0);
+    addFormerWindows(plan, 0, true);
     for (ChangeView view : listRecentChanges(state.history)) {
-      addFormerWindows(Objects.requireNonNull(view.plan()), getAgeNanos(view));
+      addFormerWindows(Objects.requireNonNull(view.plan()), getAgeNanos(view), false);
     }
     formerWindows.sort(Comparator.comparingLong(FormerWindow::remainingNanos).reversed());
   }
@@ -103,12 +113,22 @@ public final class FormerSkews {
     return 0;
   }
 
-  private void addFormerWindows(PlanSummary change, long ageNanos) {
+  private void addFormerWindows(PlanSummary change, long ageNanos, boolean isCurrent) {
+    Set<Long> reselectedKeys =
+        change.streams().stream()
+            .filter(StreamChange::gainsRecords)
+            .map(StreamChange::nodeKey)
+            .collect(Collectors.toSet());
     for (PlanSummary.Windows windows : change.windows()) {
       GraphNode current = graph.findNodeByKey(windows.nodeKey());
       current = current == null ? graph.findNode(windows.node()) : current;
       long skewNanos = readSkewNanos(findDefinition(change, windows, current));
-      formerWindows.add(new FormerWindow(windows, current, skewNanos - ageNanos));
+      formerWindows.add(
+          new FormerWindow(
+              windows,
+              current,
+              skewNanos - ageNanos,
+              isCurrent || reselectedKeys.contains(windows.nodeKey())));
     }
   }
 
@@ -120,7 +140,9 @@ public final class FormerSkews {
             && current.getLogic().hasWindow()
             && !Collections.disjoint(
                 graph.getFlows(current.nodeId()).keySet(), graph.getFlows(node.nodeId()).keySet());
-    return isSibling ? gainsRecords : hasLostIngestor(former.windows, current, node);
+    return isSibling
+        ? gainsRecords && former.canMoveKeys
+        : hasLostIngestor(former.windows, current, node);
   }
 
   /** A deleted window of the same pipeline can have read an ingestor that has been replaced. */

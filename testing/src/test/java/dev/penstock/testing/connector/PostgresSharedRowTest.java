@@ -125,6 +125,35 @@ class PostgresSharedRowTest {
     assertThat(readRow(name)).isEqualTo(expected);
   }
 
+  @Test
+  void keepsTheNewerValuesOfSuccessorsThatDivideTheFieldsOfABacklog() throws Exception {
+    server.execute(
+        "CREATE TABLE divided (_id text, k text UNIQUE, volts bigint CONSTRAINT blocker CHECK (volts <> 190), sag boolean)");
+    cluster.applyChange(
+        Map.of(
+            "divided.in", defineIngestor(1),
+            "divided.high", defineJunction("{filter: volts == 230}"),
+            "divided.key",
+                defineJunction("{filter: volts == 240}, {set: {sag: volts > 0}}, {drop: [volts]}"),
+            "divided.all", defineEmitter("divided", "in")));
+    sendRecord("divided", 1, 190);
+    long revision =
+        cluster.applyChange(
+            List.of("divided.all"),
+            Map.of(
+                "divided.full", defineEmitterWithSchema("divided", "high"),
+                "divided.narrow", defineEmitterWithSchema("divided", "key")));
+    sendRecord("divided", 2, 230);
+    waitUntil(() -> assertThat(readRow("divided")).isEqualTo("230"));
+    sendRecord("divided", 3, 240);
+    waitUntil(() -> assertThat(readRow("divided")).isEqualTo("230 true"));
+
+    server.execute("ALTER TABLE divided DROP CONSTRAINT blocker");
+
+    cluster.waitUntilRetired(revision);
+    assertThat(readRow("divided")).isEqualTo("230 true");
+  }
+
   private JsonNode defineEmitterWithSchema(String table, String input) {
     JsonNode emitter = defineEmitter(table, input);
     emitter.withObject("/sink").put("schema", "public");

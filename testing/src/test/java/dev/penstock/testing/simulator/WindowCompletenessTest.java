@@ -646,6 +646,25 @@ final class WindowCompletenessTest {
     assertThat(awaitWindows()).containsExactly("1 true", "1 true", "1 true");
   }
 
+  @Test
+  void completesAWindowBesideASiblingWhoseEarlierEditHasMovedNoKey() {
+    String window = "{'window': {'time': 'time', 'size': '1s', 'maxClockSkew': '%ds'}}";
+    String filter = "{'filter': 'size(key) == %d'}";
+    long second = START_EPOCH_SECONDS + 60;
+    startGraph(
+        createJunction("sibling", "'a'", window.formatted(600)),
+        createJunction("nextKeys", "'a'", filter.formatted(2)),
+        createJunction("minutes", "'nextKeys'", window.formatted(1)));
+    cluster.appendTimes("p.a", START_EPOCH_SECONDS);
+    cluster.applyChange(
+        List.of(createJunction("sibling", "'a'", window.formatted(600) + ", {'set': {'n': '1'}}")));
+    cluster.applyChange(List.of(createJunction("nextKeys", "'a'", filter.formatted(1))));
+    cluster.simulation.runFor(Duration.ofSeconds(60));
+    cluster.appendTimes("p.a", second, second + 1);
+
+    assertThat(awaitWindows()).startsWith("1 false");
+  }
+
   /** Opens and closes a window that starts more than {@code maxClockSkew} after every change. */
   private void appendLaterMinute() {
     cluster.simulation.runFor(Duration.ofSeconds(130));
