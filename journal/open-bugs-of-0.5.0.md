@@ -8,6 +8,7 @@ From independent tests of the fixes of 0.5.0, not reduced or not run:
 - `backlog redirect` of an upsert into a table whose other emitter lacks a field, or an emitter's return to its former table, may lose that field as in io11-7.
 - A second edit while a copy of a source's progress is pending may make that source finish at its broker again.
 - A guard may pass a filter on `version`, `change` or `silent`. A merged InfluxDB replay may miss an edit of another ingestor's filter.
+- A change that replaces `time` by two timestamps, or an `influx` emitter by another, may change the points' timestamp without a confirmation.
 - `DeferredKeys.finishBatch` clears keys without counting them as missing.
 
 Five further leads were run, and all were shown:

@@ -36,6 +36,10 @@ final class DeliveredOutputs {
   private final Map<Long, Long> startNumbers = new HashMap<>();
 
   private final Map<Long, Long> endNumbers = new HashMap<>();
+
+  /** For a partition that keeps an earlier revision, its first record number after the range. */
+  private final Map<Long, Long> laterNumbers = new HashMap<>();
+
   private boolean hasReachedRange;
 
   /** {@code listener} receives each output of the range, as records and a row of them. */
@@ -78,6 +82,9 @@ final class DeliveredOutputs {
 
   void passEntry(Origin origin) {
     hasReachedRange |= request.hasStarted(origin);
+    if (!request.hasStarted(origin) && versionsByRevision.lastKey() >= request.beforeRevision()) {
+      laterNumbers.putIfAbsent(origin.partitionId(), origin.firstRecordNumber());
+    }
     if (request.hasEnded(origin)) {
       endNumbers.putIfAbsent(origin.partitionId(), origin.firstRecordNumber());
     } else if (request.hasStarted(origin) || isAfterStart(origin.ingestTimeNanos())) {
@@ -154,6 +161,7 @@ final class DeliveredOutputs {
     if (records.getSuffix(row).indexOf(Records.WINDOW_SEPARATOR) < 0) {
       return precedesEnd && number >= startNumbers.getOrDefault(partitionId, Long.MAX_VALUE);
     }
+    precedesEnd &= number < laterNumbers.getOrDefault(partitionId, Long.MAX_VALUE);
     return records.getRevision(row) >= request.fromRevision()
         && records.getIngestTimeNanos(row) >= request.fromNanos()
         && (precedesEnd || records.getRevision(row) < request.beforeRevision());
